@@ -1,15 +1,17 @@
-"""A local cluster of 15 million accounts and a load on it, for the drills that time faults."""
+"""A cluster of 15 million accounts and a load on it, for the drills that time faults."""
+import http.client
 import json
 import os
 import shutil
 import signal
+import ssl
 import statistics
 import subprocess
 import sys
 import threading
 import time
-import urllib.request
 from pathlib import Path
+from urllib.parse import urlsplit
 
 MERIDIAN = Path(__file__).resolve().parents[2] / "meridian"
 ACCOUNTS = 15_000_000
@@ -18,13 +20,36 @@ BEHIND_S = 5_000_000 / RATE
 PATIENCE_S = 60
 
 
-class Cluster:
-    def __init__(self, folder, base_port, *options):
+class Deployment:
+    """A running cluster, seen from one host's folder."""
+
+    def __init__(self, folder):
         self.folder = folder
-        self.run("up", "--accounts", ACCOUNTS, "--base-port", base_port, *options)
         layout = json.loads((folder / "cluster.json").read_text())
         self.nodes = {node["name"]: node for node in layout["nodes"]}
         self.gateways = layout["gateways"]
+        self.host = layout.get("this_host")
+        certificate = layout.get("certificate")
+        self.tls = ssl.create_default_context(cafile=folder / certificate) if certificate else None
+        self.connections = threading.local()
+
+    def is_here(self, process):
+        return self.host in (None, process["host"])
+
+    def get(self, process, path):
+        """The body of a node's or gateway's answer, or None. Each thread keeps its connections open."""
+        url, open_to = urlsplit(process["url"]), vars(self.connections)
+        if url.netloc not in open_to:
+            open_to[url.netloc] = (http.client.HTTPSConnection(url.netloc, timeout=1, context=self.tls) if self.tls
+                                   else http.client.HTTPConnection(url.netloc, timeout=1))
+        try:
+            open_to[url.netloc].request("GET", path, headers={"Authorization": "Bearer " + process["token"]})
+            reply = open_to[url.netloc].getresponse()
+            body = reply.read()
+            return body if reply.status == 200 else None
+        except (OSError, http.client.HTTPException):
+            open_to.pop(url.netloc).close()
+            return None
 
     def command(self, *words):
         return [MERIDIAN, *map(str, words), "--dir", self.folder]
@@ -39,11 +64,7 @@ class Cluster:
         os.kill(int(self.pid(name)), number)
 
     def status(self, name):
-        try:
-            with urllib.request.urlopen(self.nodes[name]["url"] + "/v1/status", timeout=1) as reply:
-                return json.load(reply)
-        except OSError:
-            return None
+        return json.loads(self.get(self.nodes[name], "/v1/status") or "null")
 
     def is_current(self, name):
         status = self.status(name)
@@ -63,6 +84,15 @@ class Cluster:
         old = self.pid(name)
         subprocess.Popen(self.command("start", name), stdout=sys.stderr)
         wait_for(lambda: self.pid(name) not in (old, ""))
+
+
+class Cluster(Deployment):
+    """A new cluster on this machine."""
+
+    def __init__(self, folder, base_port, *options):
+        self.folder = folder
+        self.run("up", "--accounts", ACCOUNTS, "--base-port", base_port, *options)
+        super().__init__(folder)
 
 
 class Load:

@@ -75,6 +75,7 @@ record StatusJson(Genesis genesis) {
         json.put("quorum_margin", seen.quorumMargin()).put("clock_skew_ms", seen.clockSkewMillis());
         List<Member> absent = seen.absentMembers();
         absent.stream().map(Member::name).forEach(json.putArray("absent")::add);
+        seen.seats().commitLagMillis().forEach(json.putObject("commit_lag_ms")::put);
     }
 
     private static void putCatchup(ObjectNode json, CatchupStatus catchup) {

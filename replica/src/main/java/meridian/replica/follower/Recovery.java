@@ -1,5 +1,6 @@
 package meridian.replica.follower;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -73,6 +74,7 @@ final class Recovery {
     }
 
     private void replayFrom(Base base) {
+        LOG.log(INFO, "loaded the state of height {0,number,#}", base.height());
         current = base;
         readPage(base, base.height() + 1);
     }

@@ -28,6 +28,7 @@ final class Conduct {
     private final Member member;
     private final Inbox inbox = new Inbox();
     private final List<Signed<Commit>> ahead = new ArrayList<>();
+    private final long seatedAtHeight;
     private long signedHeight;
     private boolean contradicted;
     private long silentNanos;
@@ -37,6 +38,7 @@ final class Conduct {
 
     Conduct(Member member, long seatedAtHeight) {
         this.member = member;
+        this.seatedAtHeight = seatedAtHeight;
         this.signedHeight = seatedAtHeight;
     }
 
@@ -69,6 +71,10 @@ final class Conduct {
         contradicted = contradicted || (differing != null && isSigned(differing, domain));
         ahead.removeIf(signed -> signed.statement().height() <= own.height());
         ahead.subList(0, Math.max(0, ahead.size() - MAX_WAITING)).clear();
+    }
+
+    boolean hasSigned() {
+        return signedHeight > seatedAtHeight;
     }
 
     long lagNanos(OwnResults own, long nowNanos) {

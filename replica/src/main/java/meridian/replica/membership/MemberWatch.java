@@ -26,6 +26,7 @@ final class MemberWatch {
     private final long maxStepNanos;
     private final OwnResults own = new OwnResults();
     private volatile SortedMap<String, Conduct> others = Collections.emptySortedMap();
+    private volatile SortedMap<String, Long> lagMillis = Collections.emptySortedMap();
     private long lookedNanos;
 
     /// @param maxStep the most that one look may count; a longer gap is this node's own pause
@@ -74,6 +75,7 @@ final class MemberWatch {
             others.values()
                     .forEach(conduct -> conduct.charge(elapsedNanos, conduct.lagNanos(own, nowNanos), parameters));
         }
+        lagMillis = lagsOfSigners(nowNanos);
         own.forgetBefore(
                 nowNanos - 2 * Conduct.ABSENT_LAG_NANOS - Conduct.nanos(parameters, Parameter.LATENESS_MILLIS));
         var complaints = others.values().stream()
@@ -84,6 +86,20 @@ final class MemberWatch {
                 .filter(complaint -> complaint.reason() != Complaint.Reason.SLOW)
                 .toList();
         return urgent.isEmpty() ? complaints : urgent;
+    }
+
+    /// As of the last look, by member. May be called from any thread.
+    SortedMap<String, Long> lagMillis() {
+        return lagMillis;
+    }
+
+    private SortedMap<String, Long> lagsOfSigners(long nowNanos) {
+        var lags = new TreeMap<String, Long>();
+        others.forEach((name, conduct) -> {
+            if (conduct.hasSigned())
+                lags.put(name, Duration.ofNanos(conduct.lagNanos(own, nowNanos)).toMillis());
+        });
+        return lags;
     }
 
     /// Among f+1 members that sign this node's latest results, one is honest, so those results are the latest.

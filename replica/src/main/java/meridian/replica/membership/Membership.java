@@ -132,7 +132,7 @@ public final class Membership implements Part {
 
     /// Any thread may ask.
     public SeatReport report() {
-        return report;
+        return report.withLags(watch.lagMillis());
     }
 
     /// A proposal's expiry is set by a clock, so a node that is behind judges it at a later time than its own block's.
@@ -185,7 +185,8 @@ public final class Membership implements Part {
         if (step == 0) attest(now, complaints, membersAndCandidates(now.roster()));
         if (step != TICKS_PER_ROUND - 1) return;
         List<String> ready = planner.readyStandbys(now.state(), now.next());
-        publish(new SeatReport(complaints, ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(), ready));
+        publish(new SeatReport(
+                complaints, ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(), ready, watch.lagMillis()));
         if (ready.isEmpty()) return;
         planner.plan(leaving, ready.getFirst(), now.state(), now.next())
                 .ifPresent(swap -> offer(swap.toBytes(), now.roster()));

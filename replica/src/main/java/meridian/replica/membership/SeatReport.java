@@ -1,7 +1,9 @@
 package meridian.replica.membership;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import meridian.protocol.act.Complaint;
 
 /// How the committee looks from one member, for whoever is on call.
@@ -9,8 +11,17 @@ import meridian.protocol.act.Complaint;
 /// @param complaints this member's own
 /// @param unfilled the members that should have been replaced by now, which is an alarm
 /// @param readyStandbys known only while a member is to be replaced
-public record SeatReport(List<Complaint> complaints, List<String> unfilled, List<String> readyStandbys) {
-    static final SeatReport CALM = new SeatReport(List.of(), List.of(), List.of());
+/// @param commitLagMillis how far each other member's COMMITs trail this node's results, once it has signed one
+public record SeatReport(
+        List<Complaint> complaints,
+        List<String> unfilled,
+        List<String> readyStandbys,
+        SortedMap<String, Long> commitLagMillis) {
+    static final SeatReport CALM = new SeatReport(List.of(), List.of(), List.of(), Collections.emptySortedMap());
+
+    SeatReport withLags(SortedMap<String, Long> lagMillis) {
+        return new SeatReport(complaints, unfilled, readyStandbys, lagMillis);
+    }
 
     /// What is wrong and why, if a seat should have changed hands and has not.
     public Optional<String> alarm() {

@@ -17,6 +17,7 @@ public final class Figures {
     private final Waits reads = new Waits(3);
     private final List<Waits> banks;
     private final List<Waits> timeline;
+    private final List<List<Waits>> banksByStep;
     private final long[] certifiedByStep;
     private long declined;
     private long rejected;
@@ -28,6 +29,10 @@ public final class Figures {
         this.period = period;
         banks = Stream.generate(() -> new Waits(3)).limit(traffic.banks()).toList();
         timeline = Stream.generate(() -> new Waits(2)).limit(period.steps()).toList();
+        banksByStep = Stream.generate(() ->
+                        Stream.generate(Waits::packed).limit(traffic.banks()).toList())
+                .limit(period.steps())
+                .toList();
         certifiedByStep = new long[period.steps()];
         transcript.answers().forEach(this::add);
         BitSet[] answered = transcript.answered(traffic.banks());
@@ -55,6 +60,7 @@ public final class Figures {
             } else {
                 bank.addFinished(answers.answeredNanos() - dueNanos);
                 step.addFinished(answers.answeredNanos() - dueNanos);
+                waitsOf(answers.bank(), dueNanos).addFinished(answers.answeredNanos() - dueNanos);
                 if (answers.code() != Outcome.APPLIED.code()) declined++;
                 lastAnswerNanos = Math.max(lastAnswerNanos, answers.answeredNanos());
             }
@@ -68,7 +74,12 @@ public final class Figures {
             if (!period.contains(dueNanos)) continue;
             banks.get(bank).addUnfinished(endNanos - dueNanos);
             timeline.get(period.stepOf(dueNanos)).addUnfinished(endNanos - dueNanos);
+            waitsOf(bank, dueNanos).addUnfinished(endNanos - dueNanos);
         }
+    }
+
+    private Waits waitsOf(int bank, long dueNanos) {
+        return banksByStep.get(period.stepOf(dueNanos)).get(bank);
     }
 
     public Period period() {
@@ -91,6 +102,14 @@ public final class Figures {
     /// By the step in which the transfers were due.
     public List<Waits> timeline() {
         return timeline;
+    }
+
+    /// The highest p99 that any one bank saw, of the transfers that were due in that step.
+    public double worstBankP99MsIn(int step) {
+        return banksByStep.get(step).stream()
+                .mapToDouble(waits -> waits.percentileMs(99))
+                .max()
+                .orElse(0);
     }
 
     /// Of the transfers whose certificates arrived in that step.

@@ -71,7 +71,8 @@ public final class Report {
             ObjectNode point = points.addObject()
                     .put("at_s", step * stepNanos / 1e9)
                     .put("offered", rounded(waits.offered() * 1e9 / stepNanos))
-                    .put("certified_per_second", rounded(figures.certifiedPerSecondIn(step)));
+                    .put("certified_per_second", rounded(figures.certifiedPerSecondIn(step)))
+                    .put("worst_bank_p99_ms", figures.worstBankP99MsIn(step));
             putWaits(point, waits);
         }
     }

@@ -1,6 +1,7 @@
 package meridian.testkit.load.report;
 
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.PackedHistogram;
 
 /// The waits of a group of requests, each from when it was due to when its answer was verified.
 public final class Waits {
@@ -10,7 +11,16 @@ public final class Waits {
     private long refused;
 
     Waits(int significantDigits) {
-        micros = new Histogram(significantDigits);
+        this(new Histogram(significantDigits));
+    }
+
+    private Waits(Histogram micros) {
+        this.micros = micros;
+    }
+
+    /// Slower to add to, and small enough to have one for each bank in each step.
+    static Waits packed() {
+        return new Waits(new PackedHistogram(2));
     }
 
     void addFinished(long waitNanos) {
