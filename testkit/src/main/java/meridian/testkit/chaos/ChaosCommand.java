@@ -51,8 +51,8 @@ public final class ChaosCommand implements Subcommand {
 
     @Option(
             names = "--outside-faults",
-            description = "Inject nothing, as on several hosts. Creating the file 'stop' in the record's folder ends"
-                    + " the traffic early.")
+            description = "Inject nothing, as on several hosts. In the record's folder, the file 'faults.jsonl' tells"
+                    + " the check of the faults, and creating 'stop' ends the traffic early.")
     boolean outsideFaults;
 
     @Option(names = "--compare", paramLabel = "N", description = "Compare only N nodes' exports (default: all).")

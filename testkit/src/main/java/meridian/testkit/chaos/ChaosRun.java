@@ -67,6 +67,7 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Nemesis.Ep
             recorder.note("settling the last calls");
             recorder.expect(Promise.RECOVERS, "the callers", Crew.FINISHED, crew.finish(SETTLING));
         }
+        if (episodes.isEmpty()) lookout.awaitCalm();
     }
 
     /// A process that cannot be started or drilled ends the faults, and what was recorded until then is still checked.
@@ -95,6 +96,9 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Nemesis.Ep
                 System.currentTimeMillis(),
                 !episodes.isEmpty(),
                 spellings.banks(),
+                spellings.banks().stream()
+                        .map(bank -> cluster.gatewayOf(bank).orElseThrow().name())
+                        .toList(),
                 spellings.currency(),
                 spellings.decimals());
     }

@@ -5,6 +5,7 @@ import static meridian.testkit.chaos.history.Event.Statement.digestOf;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,15 +35,16 @@ final class Sample {
     static final List<String> SUCCESSORS = List.of("standby-1", "core-2", "core-3", "core-4");
 
     private static final long[] ACCOUNTS = {AccountId.key(0, 1), AccountId.key(0, 2), AccountId.key(0, 3)};
-    private static final Header HEADER = new Header(Header.VERSION, 1, 77, 0, true, List.of("B01"), "EUR", 2);
 
     record Row(long height, int index, int serial, Status status) {}
 
-    final Plan plan = new Plan(HEADER, new AccountDirectory(ACCOUNTS, 1));
+    final Plan plan = new Plan(header(true), new AccountDirectory(ACCOUNTS, 1));
     final List<Event> events = new ArrayList<>();
     final List<Row> rows = new ArrayList<>();
     long openingMinorUnits = 100_000_000;
     long mintedMinorUnits;
+    private final List<String> outsideFaults = new ArrayList<>();
+    private boolean injectsFaults = true;
 
     Sample() {
         for (int serial = 0; serial < 3; serial++) rows.add(new Row(10, serial, serial, Status.APPLIED));
@@ -50,7 +52,7 @@ final class Sample {
         rows.add(new Row(30, 0, 5, Status.APPLIED));
         write(1, Call.SEND, applied(0, 3, 10));
         write(10, Call.SEND, Span.open(3, 1, Status.REFUSED));
-        events.add(new Event.Outage(19 * SECOND, 3 * SECOND));
+        events.add(new Event.Outage(19 * SECOND, 3 * SECOND, List.of(0)));
         events.add(new Event.Excuse(20 * SECOND, 3 * SECOND, List.of(0)));
         write(22, Call.SEND, applied(4, 1, 20));
         events.add(new Event.Cheat(23 * SECOND, "core-1"));
@@ -60,6 +62,26 @@ final class Sample {
         events.add(new Event.End(27 * SECOND));
         events.add(new Event.Export(28 * SECOND, "core-2", RecordFolder.TRANSFERS, "same"));
         events.add(new Event.Export(28 * SECOND, "core-3", RecordFolder.TRANSFERS, "same"));
+    }
+
+    private static Header header(boolean injectsFaults) {
+        return new Header(Header.VERSION, 1, 77, 0, injectsFaults, List.of("B01"), List.of("gateway-1"), "EUR", 2);
+    }
+
+    /// Makes it the record of a run that was not told of its outage.
+    void leaveFaultsToOthers() {
+        injectsFaults = false;
+        events.removeIf(event -> event instanceof Event.Outage || event instanceof Event.Excuse);
+        events.add(new Event.Sighting(0, FOUNDERS, List.of(), Map.of()));
+    }
+
+    /// Injecting it and healing it each take the second before the one given.
+    void outsideFault(String effect, int fromSecond, int toSecond, String... processes) {
+        outsideFaults.add("""
+                {"what": "a test", "effect": "%s", "processes": ["%s"], \
+                "beginning_ms": %d000, "begun_ms": %d000, "healing_ms": %d000, "healed_ms": %d000}\
+                """.formatted(
+                        effect, String.join("\", \"", processes), fromSecond - 1, fromSecond, toSecond - 1, toSecond));
     }
 
     static Span applied(int first, int count, long height) {
@@ -105,7 +127,8 @@ final class Sample {
     /// Goes through the files, as a real run does. The closing balances follow the rows, doctored or not.
     Verdict verdict(Path dir) throws IOException {
         var folder = new RecordFolder(dir);
-        folder.write(HEADER);
+        folder.write(header(injectsFaults));
+        if (!injectsFaults) Files.write(dir.resolve(RecordFolder.OUTSIDE_FAULTS), outsideFaults);
         try (var recorder = new Recorder(folder)) {
             events.sort(Comparator.comparingLong(Event::atMicros));
             events.forEach(event -> recorder.add(_ -> event));

@@ -203,6 +203,62 @@ class VerdictTest {
     }
 
     @Test
+    void anOutageFromOutsideExcusesItsGap() throws IOException {
+        run.leaveFaultsToOthers();
+        run.outsideFault("stopped", 3, 20, "core-1", "core-2");
+        assertBreaks();
+    }
+
+    @Test
+    void aLateReturnAfterAnOutageFromOutsideIsFound() throws IOException {
+        run.leaveFaultsToOthers();
+        run.outsideFault("stopped", 3, 11, "core-1", "core-2", "gateway-1");
+        assertBreaks(Promise.SERVICE_RESUMES);
+    }
+
+    @Test
+    void theTenSecondsRunFromTheReturnOfABareQuorum() throws IOException {
+        run.leaveFaultsToOthers();
+        run.outsideFault("stopped", 3, 20, "core-1");
+        run.outsideFault("stopped", 3, 11, "core-2");
+        assertBreaks(Promise.SERVICE_RESUMES);
+    }
+
+    @Test
+    void neitherAMinorityNorAStandbyNorASlowDiskExcusesAGap() throws IOException {
+        run.leaveFaultsToOthers();
+        run.outsideFault("cut_off", 3, 20, "core-1", "standby-1");
+        run.outsideFault("degraded", 3, 20, "core-2", "core-3", "gateway-1");
+        assertBreaks(Promise.SERVICE_RESUMES);
+    }
+
+    @Test
+    void aSeatedStandbyCountsTowardsAnOutage() throws IOException {
+        run.leaveFaultsToOthers();
+        run.events.add(new Event.Sighting(SECOND, SUCCESSORS, List.of(), Map.of()));
+        run.outsideFault("stopped", 3, 20, "standby-1", "core-2");
+        assertBreaks();
+    }
+
+    @Test
+    void acceptingWritesLongIntoAnOutageFromOutsideIsFound() throws IOException {
+        run.leaveFaultsToOthers();
+        run.outsideFault("stopped", 3, 20, "core-1", "core-2");
+        run.outsideFault("stopped", 10, 15, "core-3");
+        run.write(12, Call.SEND, Span.open(6, 1, Status.PENDING));
+        assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
+    }
+
+    @Test
+    void aCertificateAtAGatewayThatIsCutOffIsFound() throws IOException {
+        run.leaveFaultsToOthers();
+        run.outsideFault("cut_off", 3, 20, "core-1", "gateway-1");
+        run.write(4, Call.SEND, applied(6, 1, 15));
+        run.rows.add(3, new Row(15, 0, 6, Status.APPLIED));
+        assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
+    }
+
+    @Test
     void aProofAfterMoreThanThirtySecondsIsFound() throws IOException {
         run.forget(24);
         run.events.add(new Event.Proof(54 * SECOND, "watcher-1", true, "core-1", "two_blocks"));

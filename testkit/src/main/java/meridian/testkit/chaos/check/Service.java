@@ -4,6 +4,7 @@ import static meridian.testkit.chaos.history.Promise.REFUSES_WITHOUT_QUORUM;
 import static meridian.testkit.chaos.history.Promise.SERVICE_RESUMES;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,19 +37,21 @@ final class Service {
     }
 
     private final Header header;
+    private final boolean knowsFaults;
     private final Sent sent;
     private final Findings findings;
     private final List<Event.Excuse> excuses = new ArrayList<>();
     private final List<Event.Outage> outages = new ArrayList<>();
     private final List<Gap> bankGaps = new ArrayList<>();
     private final List<Gap> ledgerGaps = new ArrayList<>();
+    private final List<Gap> owedGaps = new ArrayList<>();
     private final long[] heights;
     private final long[] servedMicros;
     private long anyServedMicros;
-    private long worstOwedMicros;
     private boolean hasEnded;
 
-    Service(Header header, Sent sent, Findings findings) {
+    Service(Header header, boolean knowsFaults, Sent sent, Findings findings) {
+        this.knowsFaults = knowsFaults;
         this.sent = sent;
         this.header = header;
         this.findings = findings;
@@ -86,6 +89,7 @@ final class Service {
 
     private void checkRefused(Event.Write write, Event.Outage outage) {
         if (write.sentMicros() < outage.fromMicros() || write.atMicros() > outage.atMicros()) return;
+        if (!outage.banks().contains(write.bank())) return;
         boolean isNoticed = write.sentMicros() > outage.fromMicros() + REFUSAL_MICROS;
         for (Span span : write.answers()) {
             boolean isLate = isNoticed && span.status() == Status.PENDING && !areCancelled(write.bank(), span);
@@ -109,26 +113,27 @@ final class Service {
         if (ofAll.micros() >= NOTICEABLE_MICROS) ledgerGaps.add(ofAll);
         if (ofBank.micros() < NOTICEABLE_MICROS) return;
         bankGaps.add(ofBank);
-        if (!header.injectsFaults()) return;
-        long owedMicros = longestUnexcused(ofBank);
-        worstOwedMicros = Math.max(worstOwedMicros, owedMicros);
+        if (!knowsFaults) return;
+        Gap owed = longestUnexcused(ofBank);
+        if (owed.micros() >= NOTICEABLE_MICROS) owedGaps.add(owed);
         findings.require(
                 SERVICE_RESUMES,
-                owedMicros <= RESUME_MICROS,
-                () -> "%.1f s with a quorum and a gateway, in:%s".formatted(owedMicros / 1e6, describe(ofBank)));
+                owed.micros() <= RESUME_MICROS,
+                () -> "%.1f s with a quorum and a gateway, in:%s".formatted(owed.micros() / 1e6, describe(ofBank)));
     }
 
-    private long longestUnexcused(Gap gap) {
-        long longest = 0;
+    private Gap longestUnexcused(Gap gap) {
+        var owed = new ArrayList<Gap>();
         long owedSince = gap.fromMicros();
         for (Event.Excuse excuse : excuses.stream()
                 .sorted(Comparator.comparingLong(Event.Excuse::fromMicros))
                 .toList()) {
             if (!excuse.banks().contains(gap.bank()) || excuse.fromMicros() > gap.toMicros()) continue;
-            longest = Math.max(longest, excuse.fromMicros() - owedSince);
+            owed.add(new Gap(gap.bank(), owedSince, excuse.fromMicros()));
             owedSince = Math.max(owedSince, excuse.atMicros());
         }
-        return Math.max(longest, gap.toMicros() - owedSince);
+        owed.add(new Gap(gap.bank(), owedSince, gap.toMicros()));
+        return Collections.max(owed, Comparator.comparingLong(Gap::micros));
     }
 
     List<String> lines() {
@@ -137,10 +142,12 @@ final class Service {
         lines.addAll(longest(ledgerGaps));
         lines.add("The longest gaps of one bank, showing the worst of those that overlap:");
         lines.addAll(longest(bankGaps));
-        lines.add(
-                header.injectsFaults()
-                        ? "The longest wait with a quorum and a gateway up: %.1f s".formatted(worstOwedMicros / 1e6)
-                        : "The faults came from outside, so hold these gaps against their times.");
+        if (knowsFaults) {
+            lines.add("The longest waits with a quorum and a gateway up, likewise:");
+            lines.addAll(longest(owedGaps));
+        } else {
+            lines.add("The record lists no faults, so neither these gaps nor the refusals are judged.");
+        }
         return lines;
     }
 

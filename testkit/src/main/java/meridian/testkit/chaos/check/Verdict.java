@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import meridian.cli.csv.Spellings;
 import meridian.testkit.chaos.history.Header;
+import meridian.testkit.chaos.history.OutsideFault;
 import meridian.testkit.chaos.history.Plan;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.RecordFolder;
@@ -21,7 +22,9 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         var plan = new Plan(header, opening.accounts());
         var findings = new Findings(header.startEpochMillis());
         var sent = new Sent(header.banks().size());
-        var service = new Service(header, sent, findings);
+        List<OutsideFault> listed = folder.outsideFaults();
+        var outside = new OutsideFaults(header, listed);
+        var service = new Service(header, header.injectsFaults() || !listed.isEmpty(), sent, findings);
         var statements = new Statements(header.banks().size());
         var nodes = new Nodes(findings);
         folder.readEvents(event -> {
@@ -29,8 +32,10 @@ public record Verdict(Set<Promise> broken, List<String> report) {
             service.learn(event);
             statements.learn(event);
             nodes.accept(event);
+            outside.learn(event);
         });
         nodes.finish();
+        outside.consequences().forEach(service::learn);
 
         var ledger = new Replay(plan, spellings, opening, sent, statements, findings);
         folder.readRows(RecordFolder.TRANSFERS, ledger::accept);

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
@@ -19,6 +21,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.wire.MalformedException;
 import meridian.testkit.chaos.history.Event;
+import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
 import meridian.testkit.chaos.traffic.Crew;
 import tools.jackson.databind.JsonNode;
@@ -26,6 +29,9 @@ import tools.jackson.databind.JsonNode;
 /// Records what `status` and `evidence` would show, about once a second.
 public final class Lookout {
     private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration RECOVERY = Duration.ofSeconds(90);
+    private static final Duration CATCHING = Duration.ofSeconds(62);
+    private static final Duration POLL = Duration.ofMillis(300);
 
     private final Cluster cluster;
     private final ClusterHttp http;
@@ -62,9 +68,44 @@ public final class Lookout {
         return survey;
     }
 
-    /// Whether it has been recorded as proved by a watcher, convicted and out of the committee.
-    boolean isCaught(Entry node) {
-        return caught.contains(node.name()) && provedByWatchers.contains(node.name());
+    /// Records, and says, whether every process is soon current and on duty.
+    public boolean awaitCalm() throws InterruptedException {
+        boolean isCalm = await(RECOVERY, () -> laggards().isEmpty());
+        recorder.expect(Promise.RECOVERS, "behind or stalled after healing", "[]", isCalm ? "[]" : "" + laggards());
+        return isCalm;
+    }
+
+    /// Returns when it has been recorded as proved by a watcher, convicted and out of the committee, or is overdue.
+    void awaitCaught(Entry node) throws InterruptedException {
+        await(CATCHING, () -> caught.contains(node.name()) && provedByWatchers.contains(node.name()));
+    }
+
+    private List<Entry> laggards() {
+        Survey survey = look();
+        var laggards = new ArrayList<>(cluster.nodes());
+        laggards.removeIf(node -> survey.isCurrent(node) && isOnDuty(survey, node));
+        survey.toJson().path("gateways").forEach(gateway -> {
+            if (!gateway.path("serving").asBoolean()) {
+                laggards.add(cluster.process(gateway.path("name").asString()));
+            }
+        });
+        return laggards;
+    }
+
+    private static boolean isOnDuty(Survey survey, Entry node) {
+        JsonNode report = survey.reportOf(node).orElseThrow();
+        boolean isMember = survey.committee().contains(node.name());
+        return !isMember
+                || (report.path("voting").asBoolean() && !report.path("fenced").asBoolean());
+    }
+
+    private static boolean await(Duration patience, BooleanSupplier condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) return false;
+            Thread.sleep(POLL);
+        }
+        return true;
     }
 
     private static Event.Tip tipIn(JsonNode report) {

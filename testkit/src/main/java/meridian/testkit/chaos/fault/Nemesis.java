@@ -1,12 +1,10 @@
 package meridian.testkit.chaos.fault;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,17 +13,11 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Survey;
 import meridian.testkit.chaos.history.Event;
-import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
-import tools.jackson.databind.JsonNode;
 
 /// Plays episodes of faults, drawn from a seed. Each starts from a cluster whose members have all caught up, which
 /// keeps the run within the fault model: never more than f members that lie or have lost their disks.
 public final class Nemesis {
-    private static final Duration RECOVERY = Duration.ofSeconds(90);
-    private static final Duration CATCHING = Duration.ofSeconds(62);
-    private static final Duration POLL = Duration.ofMillis(300);
-
     private static final int FLURRY_STEPS = 60;
 
     public enum Episode {
@@ -114,7 +106,7 @@ public final class Nemesis {
         long stopped = victims.stream()
                 .filter(victim -> committee.contains(victim.name()))
                 .count();
-        if (stopped > f) recorder.add(at -> new Event.Outage(at, stoppedMicros));
+        if (stopped > f) recorder.add(at -> new Event.Outage(at, stoppedMicros, banksOf(_ -> true)));
         levers.heal(some(victims, victims.size() - f));
         excuse(fromMicros, _ -> true);
         sleep(11_000, 12_000);
@@ -226,7 +218,7 @@ public final class Nemesis {
         if (!help.isEmpty()) levers.drill(mayBeOnlyWitness ? followers.getFirst() : members.get(1), help);
         recorder.add(at -> new Event.Cheat(at, cheat.name()));
         levers.drill(cheat, offence);
-        await(CATCHING, () -> lookout.isCaught(cheat));
+        lookout.awaitCaught(cheat);
     }
 
     private void stop(Entry node) throws IOException, InterruptedException {
@@ -241,29 +233,9 @@ public final class Nemesis {
     private boolean recover() throws IOException, InterruptedException {
         levers.takeRollCall();
         levers.healAll();
-        boolean isCalm = await(RECOVERY, () -> laggards().isEmpty());
-        recorder.expect(Promise.RECOVERS, "behind or stalled after healing", "[]", isCalm ? "[]" : "" + laggards());
+        boolean isCalm = lookout.awaitCalm();
         Thread.sleep(2000);
         return isCalm;
-    }
-
-    private List<Entry> laggards() {
-        Survey survey = lookout.look();
-        var laggards = new ArrayList<>(cluster.nodes());
-        laggards.removeIf(node -> survey.isCurrent(node) && isOnDuty(survey, node));
-        survey.toJson().path("gateways").forEach(gateway -> {
-            if (!gateway.path("serving").asBoolean()) {
-                laggards.add(cluster.process(gateway.path("name").asString()));
-            }
-        });
-        return laggards;
-    }
-
-    private static boolean isOnDuty(Survey survey, Entry node) {
-        JsonNode report = survey.reportOf(node).orElseThrow();
-        boolean isMember = survey.committee().contains(node.name());
-        return !isMember
-                || (report.path("voting").asBoolean() && !report.path("fenced").asBoolean());
     }
 
     private void cast(Survey survey) {
@@ -281,21 +253,16 @@ public final class Nemesis {
     }
 
     private void excuse(long fromMicros, Predicate<Entry> gateways) {
-        List<Integer> excused = IntStream.range(0, banks.size())
+        List<Integer> excused = banksOf(gateways);
+        recorder.add(at -> new Event.Excuse(at, fromMicros, excused));
+    }
+
+    private List<Integer> banksOf(Predicate<Entry> gateways) {
+        return IntStream.range(0, banks.size())
                 .filter(bank ->
                         cluster.gatewayOf(banks.get(bank)).filter(gateways).isPresent())
                 .boxed()
                 .toList();
-        recorder.add(at -> new Event.Excuse(at, fromMicros, excused));
-    }
-
-    private boolean await(Duration patience, BooleanSupplier condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNanos > 0) return false;
-            Thread.sleep(POLL);
-        }
-        return true;
     }
 
     private List<Entry> some(List<Entry> entries, int atMost) {

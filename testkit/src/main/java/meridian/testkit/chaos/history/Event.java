@@ -53,8 +53,8 @@ public sealed interface Event {
     /// These banks were owed no service in this period, for lack of a quorum or of their gateway.
     record Excuse(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
-    /// More than f members were certainly stopped throughout this period, and the gateways were left alone.
-    record Outage(long atMicros, long fromMicros) implements Event {}
+    /// Throughout this period, these banks' gateways ran and certainly could not reach a quorum.
+    record Outage(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
     /// A member began to sign conflicting statements.
     record Cheat(long atMicros, String node) implements Event {}

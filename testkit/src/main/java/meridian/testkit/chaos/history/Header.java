@@ -5,7 +5,8 @@ import java.util.List;
 /// What is needed to read a record.
 ///
 /// @param tag the upper half of this run's transfer ids
-/// @param injectsFaults whether the record tells of every fault, so that each gap in service can be judged
+/// @param injectsFaults whether the events tell of every fault
+/// @param gateways the name of each bank's gateway process
 public record Header(
         int version,
         long seed,
@@ -13,7 +14,8 @@ public record Header(
         long startEpochMillis,
         boolean injectsFaults,
         List<String> banks,
+        List<String> gateways,
         String currency,
         int decimals) {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 }

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.zip.Deflater;
@@ -17,6 +18,8 @@ import meridian.cli.CommandFailure;
 import meridian.cli.csv.Spellings;
 import meridian.protocol.operation.Amount;
 import meridian.testkit.load.check.Balances;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,9 +28,11 @@ public record RecordFolder(Path dir) {
     public static final String OPENING = "opening";
     public static final String CLOSING = "closing";
     public static final String TRANSFERS = "transfers";
+    public static final String OUTSIDE_FAULTS = "faults.jsonl";
 
     static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .build();
 
     private static final int BUFFER_BYTES = 1 << 16;
@@ -50,6 +55,17 @@ public record RecordFolder(Path dir) {
     public void readEvents(Consumer<Event> reader) throws IOException {
         try (var lines = Files.lines(eventsFile())) {
             lines.forEach(line -> reader.accept(JSON.readValue(line, Event.class)));
+        }
+    }
+
+    /// Empty unless whoever injected faults from outside has listed them.
+    public List<OutsideFault> outsideFaults() throws IOException {
+        Path file = dir.resolve(OUTSIDE_FAULTS);
+        if (!Files.exists(file)) return List.of();
+        try (var lines = Files.lines(file)) {
+            return lines.map(line -> JSON.readValue(line, OutsideFault.class)).toList();
+        } catch (JacksonException e) {
+            throw new CommandFailure(file + " is malformed: " + e.getOriginalMessage(), e);
         }
     }
 

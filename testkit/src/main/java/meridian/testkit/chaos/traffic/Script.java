@@ -3,6 +3,7 @@ package meridian.testkit.chaos.traffic;
 import static meridian.testkit.chaos.traffic.Teller.text;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +22,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class Script {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final String APPLIED = "applied";
+    private static final String TOO_LATE = "deadline_passed";
+    private static final int HOLD_MILLIS = 1500;
+    private static final int RACE_MILLIS = 300;
 
     private record Account(Teller teller, String name) {}
 
@@ -44,6 +48,8 @@ final class Script {
         reserveAndDecide("post_hold", "void_hold");
         expectBalance(payer, 70, 0);
         reserveAndDecide("void_hold", "post_hold");
+        letHoldExpire();
+        meetAndMissDeadlines();
         step(payee, APPLIED, on("freeze", payee));
         step(payer, "payee_frozen", moving("transfer", 1));
         step(payee, APPLIED, on("unfreeze", payee));
@@ -67,6 +73,39 @@ final class Script {
         step(payee, "unknown_hold", moving(tooLate, 30).put("hold", text(hold, "id")));
     }
 
+    /// A hold that arrives after its expiry is declined, which an outage can bring about. Then another is placed.
+    private void letHoldExpire() throws InterruptedException {
+        ObjectNode hold;
+        do {
+            hold = moving("hold", 30).put("expires_ms", ledgerMillis() + HOLD_MILLIS);
+        } while (!stepAgainstTime(hold, "expires_ms"));
+        while (ledgerMillis() <= hold.path("expires_ms").asLong()) Thread.sleep(RETRY_PAUSE);
+        expectBalance(payer, 70, 0);
+        step(payee, "unknown_hold", moving("post_hold", 30).put("hold", text(hold, "id")));
+    }
+
+    /// The payer pays itself in the race, so that later balances do not depend on who wins it.
+    private void meetAndMissDeadlines() throws InterruptedException {
+        step(payer, TOO_LATE, moving("transfer", 1).put("deadline_ms", ledgerMillis() - 1));
+        ObjectNode race = moving("transfer", 1).put("to", payer.name());
+        stepAgainstTime(race.put("deadline_ms", ledgerMillis() + dice.nextInt(RACE_MILLIS)), "deadline_ms");
+    }
+
+    /// The ledger time in the operation's receipt decides what the right answer was. Returns whether it was in time.
+    private boolean stepAgainstTime(ObjectNode operation, String limit) throws InterruptedException {
+        String actual = settle(payer, operation);
+        JsonNode receipt = read(payer, "/v1/transfers/" + text(operation, "id") + "/receipt");
+        long atMillis = Instant.parse(text(receipt, "time")).toEpochMilli();
+        boolean isInTime = atMillis <= operation.path(limit).asLong();
+        String what = operation + " at " + atMillis;
+        payer.teller().recorder().expect(Promise.RULES_KEPT, what, isInTime ? APPLIED : TOO_LATE, actual);
+        return isInTime;
+    }
+
+    private long ledgerMillis() throws InterruptedException {
+        return read(payer, "/v1/ledger").required("time_ms").asLong();
+    }
+
     /// Every bank approves, which is enough under any parameters.
     private void fund(String kind, Account account, long minorUnits) throws InterruptedException {
         String reference = HexFormat.of().toHexDigits(dice.nextLong());
@@ -80,6 +119,13 @@ final class Script {
 
     /// Sends the operations until they have final answers, and records those beside the right ones.
     private void step(Account sender, String expected, ObjectNode... operations) throws InterruptedException {
+        String actual = settle(sender, operations);
+        sender.teller()
+                .recorder()
+                .expect(Promise.RULES_KEPT, List.of(operations).toString(), expected, actual);
+    }
+
+    private String settle(Account sender, ObjectNode... operations) throws InterruptedException {
         String body = List.of(operations).toString();
         Teller teller = sender.teller();
         JsonNode outcomes = teller.api().post("/v1/operations", body).body();
@@ -88,25 +134,29 @@ final class Script {
             outcomes = teller.api().post("/v1/operations", body).body();
         }
         height = Math.max(height, outcomes.path(0).path("height").asLong(0));
-        String actual = outcomes.valueStream()
+        return outcomes.valueStream()
                 .map(outcome -> text(outcome, outcome.hasNonNull("reason") ? "reason" : "status"))
                 .collect(Collectors.joining(" "));
-        teller.recorder().expect(Promise.RULES_KEPT, body, expected, actual);
     }
 
     private void expectBalance(Account account, long balance, long held) throws InterruptedException {
         Teller teller = account.teller();
-        Reply reply;
-        do {
-            Thread.sleep(RETRY_PAUSE);
-            reply = teller.api().get("/v1/accounts/" + account.name(), "min_height=" + height + "&");
-        } while (reply.code() != 200 && reply.code() != 404);
+        JsonNode read = read(account, "/v1/accounts/" + account.name());
         teller.recorder()
                 .expect(
                         Promise.RULES_KEPT,
                         "the balance and holds of " + account.name(),
                         teller.amount(balance) + " " + teller.amount(held),
-                        text(reply.body(), "balance") + " " + text(reply.body(), "held"));
+                        text(read, "balance") + " " + text(read, "held"));
+    }
+
+    /// Asks until there is a proven answer that is no older than the last step.
+    private JsonNode read(Account reader, String path) throws InterruptedException {
+        while (true) {
+            Reply reply = reader.teller().api().get(path, "min_height=" + height + "&");
+            if (reply.code() == 200 || reply.code() == 404) return reply.body();
+            Thread.sleep(RETRY_PAUSE);
+        }
     }
 
     private static boolean isOpen(JsonNode outcome) {
