@@ -47,6 +47,11 @@ public final class Drills {
             new Drill("flood", "send thousands of meaningless votes", Flooder::new),
             new Drill("conceal", "pass on no evidence", Concealer::new),
             new Drill("accuse", "spread forged proofs against honest members", Accuser::new),
+            new Drill(
+                    "slander",
+                    "NODE",
+                    "try to evict or fence an honest member",
+                    (node, roster) -> new Slanderer(roster.requireNode(node).name())),
             new Drill("wrong-data", "serve damaged blocks and state", WrongData::new),
             new Drill("trickle", "MS", "serve one piece of data a period", (ms, _) -> new Trickler(millis(ms))),
             new Drill(

@@ -7,13 +7,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import meridian.node.NodeMain;
+import meridian.node.NodeSettings;
 import meridian.node.Ports;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.Receiver;
 import meridian.protocol.roster.Roster;
 import meridian.replica.port.Platform;
+import meridian.transport.process.KeyFile;
 
 /// The test kit's entry point for a node. It is the ordinary node, with the same arguments, until `meridian drill`
 /// gives it an adversary.
@@ -22,12 +25,14 @@ public final class HostileNode implements Ports {
     private static final Duration POLL = Duration.ofMillis(50);
 
     private final Hijack hijack;
+    private final Signer identity;
     private final Roster roster;
     private final DrillOrder orders;
     private String obeyed;
 
-    private HostileNode(String name, Genesis genesis, DrillOrder orders) {
-        this.hijack = new Hijack(name, genesis, Ed25519.SCHEME);
+    private HostileNode(NodeSettings settings, Genesis genesis, DrillOrder orders) {
+        this.hijack = new Hijack(settings.name(), genesis, Ed25519.SCHEME);
+        this.identity = KeyFile.read(settings.identityKey());
         this.roster = genesis.roster();
         this.orders = orders;
         this.obeyed = latestOrder();
@@ -36,7 +41,7 @@ public final class HostileNode implements Ports {
     public static void main(String[] arguments) throws InterruptedException {
         NodeMain.run(arguments, (settings, genesis) -> {
             Path folder = Path.of(arguments[0]).toAbsolutePath().resolveSibling("");
-            return new HostileNode(settings.name(), genesis, new DrillOrder(folder));
+            return new HostileNode(settings, genesis, new DrillOrder(folder));
         });
     }
 
@@ -63,7 +68,9 @@ public final class HostileNode implements Ports {
         obeyed = order;
         List<String> words = DrillOrder.wordsOf(order);
         try {
-            hijack.become(Drills.parse(words, roster));
+            Adversary adversary = Drills.parse(words, roster);
+            if (adversary != null) adversary.steal(identity);
+            hijack.become(adversary);
             LOG.log(Level.WARNING, "drill: " + String.join(" ", words));
             orders.confirm(order);
         } catch (IllegalArgumentException | IOException e) {

@@ -23,6 +23,7 @@ import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Commit;
 import meridian.testkit.adversary.FalseCommitter;
+import meridian.testkit.adversary.Slanderer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
@@ -185,6 +186,26 @@ class SwapTest {
             consortium.runFor(ofSeconds(1));
         }
         assertTrue(consortium.roster().isSeated(victim.name()), acts(consortium).toString());
+    }
+
+    @Test
+    void twoSlanderersNeitherEvictNorFenceAMemberThatRestarts() {
+        var consortium = Simulation.withSeed(8).cores(7).standbys(2).start();
+        consortium.startTraffic(10);
+        SimNode victim = consortium.voters().getLast();
+        for (SimNode liar : List.of(consortium.leader(), consortium.voters().getFirst())) {
+            var slanderer = new Slanderer(victim.name());
+            slanderer.steal(liar.identitySigner());
+            liar.corrupt(slanderer);
+        }
+
+        consortium.runFor(ofSeconds(5));
+        victim.restart();
+        consortium.runFor(ofSeconds(25));
+
+        assertEquals(1, consortium.committee().epoch(), acts(consortium).toString());
+        assertEquals(0, victim.fences());
+        assertTrue(victim.isVoting());
     }
 
     private static void slander(Consortium consortium, List<SimNode> liars, SimNode victim) {
