@@ -5,6 +5,7 @@ import static meridian.testkit.invariant.Promise.ONE_ORDER;
 import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import meridian.protocol.act.Enactment;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountState;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
@@ -48,6 +53,9 @@ public final class Chain {
     private final List<Block> blocks = new ArrayList<>();
     private final Map<Integer, Head> heads = new HashMap<>();
     private final Map<AccountId, TreeMap<Long, Optional<AccountState>>> history = new HashMap<>();
+    private final Map<Kind, Long> applied = new EnumMap<>(Kind.class);
+    private final List<Enactment.Deed> deeds = new ArrayList<>();
+    private Runnable rosterChanged = () -> {};
     private long sumOfBalances;
     private long operations;
 
@@ -99,6 +107,21 @@ public final class Chain {
         return operations;
     }
 
+    /// How many operations of this kind have taken effect.
+    public long applied(Kind kind) {
+        return applied.getOrDefault(kind, 0L);
+    }
+
+    /// Every act that has taken effect. The ledger itself lists only the latest.
+    public List<Enactment.Deed> deeds() {
+        return List.copyOf(deeds);
+    }
+
+    /// The listener runs within the step that shows the change, so it must only schedule what is to follow.
+    public void onRosterChange(Runnable listener) {
+        rosterChanged = listener;
+    }
+
     public Optional<AccountState> accountAt(AccountId account, long height) {
         var states = history.get(account);
         var state = states == null ? null : states.floorEntry(height);
@@ -136,6 +159,18 @@ public final class Chain {
         List<Outcome> actual = outcomesOf(executed);
         RIGHT_RESULTS.require(actual.equals(expected), () -> block + " gave " + actual + ", not " + expected);
         compareState(named);
+        if (!block.header().acts().isEmpty()) noteActs();
+    }
+
+    private void noteActs() {
+        membership().enactments().stream()
+                .filter(enactment -> enactment.at().height() == height())
+                .forEach(enactment -> deeds.add(enactment.deed()));
+        model.suspend(roster().banks().stream()
+                .filter(Bank::suspended)
+                .map(Bank::index)
+                .collect(Collectors.toSet()));
+        rosterChanged.run();
     }
 
     private boolean takesEffect(Batch batch) {
@@ -156,6 +191,8 @@ public final class Chain {
         for (int i = 0; i < unpacked.size(); i++) {
             placed.accept(batch.bank(), new Placement(unpacked.get(i), outcomes.get(i), block.height(), soFar.size()));
             soFar.add(outcomes.get(i));
+            if (outcomes.get(i) == Outcome.APPLIED)
+                applied.merge(unpacked.get(i).kind(), 1L, Long::sum);
         }
         return unpacked;
     }

@@ -22,7 +22,7 @@ import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.AccountState.Status;
 
 /// The rules of `docs/ledger.md` on plain maps, sharing no code with the replica. It is slow and obvious, for checking
-/// outcomes and balances on small ledgers. It leaves out suspended banks, the limits on open holds and approvals, and
+/// outcomes and balances on small ledgers. It leaves out the limits on open holds and approvals, and
 /// the limit on expiries in one block.
 public final class ReferenceLedger {
     private static final long APPROVAL_LIFE_MS = 7 * 24 * 3_600_000L;
@@ -43,6 +43,7 @@ public final class ReferenceLedger {
     private final Set<Reference> settled = new HashSet<>();
     private final Set<Integer> closers = new HashSet<>();
     private final List<Posting> postings = new ArrayList<>();
+    private Set<Integer> suspended = Set.of();
     private long day = 1;
 
     public ReferenceLedger(Map<AccountId, Long> opening, int banksThatMustAgree, long accountsPerBank) {
@@ -50,6 +51,11 @@ public final class ReferenceLedger {
         this.accountsPerBank = accountsPerBank;
         balances.putAll(opening);
         opening.keySet().forEach(account -> statuses.put(account, Status.OPEN));
+    }
+
+    /// These banks' approvals and votes, also earlier ones, do not count until the next call.
+    public void suspend(Set<Integer> banks) {
+        suspended = Set.copyOf(banks);
     }
 
     /// The outcomes of one applied batch, in a block of that time.
@@ -73,7 +79,7 @@ public final class ReferenceLedger {
                 .sorted(Comparator.comparingLong(Operation.Hold::expiresMs))
                 .toList();
         holds.values().removeIf(hold -> hold.expiresMs() < timeMs);
-        if (closers.size() >= banksThatMustAgree) {
+        if (areEnough(closers)) {
             closers.clear();
             day++;
         }
@@ -100,6 +106,10 @@ public final class ReferenceLedger {
 
     public long day() {
         return day;
+    }
+
+    private boolean areEnough(Set<Integer> banks) {
+        return banks.stream().filter(bank -> !suspended.contains(bank)).count() >= banksThatMustAgree;
     }
 
     private List<Outcome> allOrNone(int bank, List<Operation> group, long timeMs) {
@@ -184,7 +194,7 @@ public final class ReferenceLedger {
             return orElse(Optional.empty(), () -> approvals.put(bank, timeMs));
         }
         approvals.values().removeIf(at -> timeMs - at > APPROVAL_LIFE_MS);
-        if (approvals.size() < banksThatMustAgree) return Outcome.NOT_APPROVED;
+        if (!areEnough(approvals.keySet())) return Outcome.NOT_APPROVED;
         Optional<Outcome> refusal = issue
                 ? cannotBePaid(account).or(() -> when(supply() + funding.amount() < 0, Outcome.OVERFLOW))
                 : cannotPay(account).or(() -> lacks(account, funding.amount()));

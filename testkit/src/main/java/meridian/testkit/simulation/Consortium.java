@@ -1,5 +1,7 @@
 package meridian.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,8 +12,10 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Role;
@@ -21,6 +25,7 @@ import meridian.replica.storage.HeightRange;
 import meridian.testkit.invariant.Chain;
 import meridian.testkit.invariant.Checker;
 import meridian.testkit.invariant.Promise;
+import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.machine.Trace;
 import meridian.testkit.simulation.network.SimNetwork;
@@ -38,7 +43,8 @@ public final class Consortium {
         this.world = world;
         world.founding()
                 .volumes
-                .forEach((name, volume) -> nodes.add(new SimNode(world, name, name, nodes.size() % sites, volume)));
+                .forEach((name, volume) ->
+                        nodes.add(new SimNode(world, name, roster().requireNode(name), nodes.size() % sites, volume)));
         for (int bank = 0; bank < payingBanks; bank++) banks.add(new SimBank(world, bank, bank % sites));
     }
 
@@ -91,14 +97,30 @@ public final class Consortium {
         return world.founding().secrets.get(bank);
     }
 
-    /// The act that enacts a proposal, signed by these founding banks.
+    public Keyring keyring() {
+        return world.founding().keyring;
+    }
+
+    /// Makes a bank with one standby. Once the ledger has admitted it, [#welcome] sets up its machines.
+    public BankDescription newBank() {
+        return world.founding().foundLateBank(newDice()).description().bank();
+    }
+
+    /// Adds an admitted bank's gateway and nodes, and starts none of them.
+    public SimBank welcome(BankDescription admitted) {
+        int site = nodes.getLast().site();
+        for (NodeDescription node : admitted.nodes()) {
+            Volume volume = requireNonNull(world.founding().volumes.get(node.name()));
+            nodes.add(new SimNode(world, node.name(), roster().requireNode(node.name()), site, volume));
+        }
+        banks.add(new SimBank(world, roster().requireBank(admitted.name()).index(), site));
+        return banks.getLast();
+    }
+
+    /// The act that enacts a proposal, signed by these banks.
     public Bytes approved(Proposal proposal, List<Bank> approvers) {
         var approvals = approvers.stream()
-                .map(bank -> Approval.of(
-                        proposal,
-                        bank.name(),
-                        domain().scheme().signer(secretsOf(bank.index()).governanceSeed()),
-                        domain()))
+                .map(bank -> Approval.of(proposal, bank.name(), keyring().signerOf(bank.governanceKey()), domain()))
                 .toList();
         return new Act.Governance(proposal, approvals).toBytes();
     }
@@ -114,7 +136,7 @@ public final class Consortium {
         var copy = new SimNode(
                 world,
                 original.name() + "-copy" + nodes.size(),
-                original.identityName(),
+                original.founded(),
                 original.site(),
                 original.disk().copy());
         nodes.add(copy);
@@ -127,7 +149,8 @@ public final class Consortium {
         bank.gateways().forEach(Host::kill);
         banks.remove(bank);
         checker().banks().distrust(bank.index());
-        var rogue = new RogueGateway(world, bank.index(), bank.gateway().site());
+        var rogue = new RogueGateway(
+                world, bank.index(), bank.gateway().paymentKey(), bank.gateway().site());
         rogue.start();
         return rogue;
     }

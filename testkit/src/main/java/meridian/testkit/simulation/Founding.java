@@ -27,8 +27,7 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.machine.FakeSignatures;
 
 /// A consortium's keys, disks and genesis, made by the production ceremony. Each core node and standby has a bank of
-/// its
-/// own, and the watchers are shared out among those.
+/// its own, and the watchers are shared out among those.
 final class Founding {
     /// Account 0 of each paying bank, which funds the accounts of a story.
     static final long TREASURY_BALANCE = 1_000_000_000_000L;
@@ -39,6 +38,7 @@ final class Founding {
     static final int STORY_ACCOUNTS = 14;
 
     final SignatureScheme scheme = new FakeSignatures();
+    final Keyring keyring = new Keyring(scheme);
     final Map<String, Volume> volumes = new LinkedHashMap<>();
     final List<BankSecrets> secrets = new ArrayList<>();
     final OpeningBalances balances;
@@ -52,7 +52,7 @@ final class Founding {
         for (int i = 0; i < cores; i++) plans.get(i).add(plan(Role.CORE, i, dice));
         for (int i = 0; i < standbys; i++) plans.get(cores + i).add(plan(Role.STANDBY, i, dice));
         for (int i = 0; i < watchers; i++) plans.get(i % plans.size()).add(plan(Role.WATCHER, i, dice));
-        for (List<NodePlan> nodes : plans) secrets.add(foundBank(nodes, dice));
+        for (List<NodePlan> nodes : plans) foundBank(nodes, dice);
         balances = openAccounts(payingBanks);
         var descriptions = secrets.stream().map(BankSecrets::description).toList();
         genesis = Genesis.found("EUR", 2, balances.state(), parameters, descriptions, scheme);
@@ -63,6 +63,11 @@ final class Founding {
         return new Checker(domain, Ledger.open(genesis, scheme, balances, Parallel.ONE_THREAD), opening);
     }
 
+    /// Makes the keys and the disk of a bank that is not in the genesis, with one standby.
+    BankSecrets foundLateBank(Dice dice) {
+        return foundBank(List.of(plan(Role.STANDBY, volumes.size(), dice)), dice);
+    }
+
     private NodePlan plan(Role role, int index, Dice dice) {
         String name = role.name().toLowerCase(Locale.ROOT) + "-" + (index + 1);
         volumes.put(name, new Volume(dice.fork()));
@@ -70,13 +75,16 @@ final class Founding {
     }
 
     private BankSecrets foundBank(List<NodePlan> nodes, Dice dice) {
-        return BankSecrets.create(
+        BankSecrets bank = BankSecrets.create(
                 String.format(Locale.ROOT, "B%02d", secrets.size() + 1),
                 null,
                 nodes,
                 node -> SigningRecord.create(requireNonNull(volumes.get(node)).disk(), scheme, dice),
                 scheme,
                 dice);
+        secrets.add(bank);
+        keyring.keep(bank);
+        return bank;
     }
 
     private OpeningBalances openAccounts(int payingBanks) {

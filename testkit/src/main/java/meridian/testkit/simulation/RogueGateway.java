@@ -4,6 +4,7 @@ import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
@@ -16,11 +17,13 @@ import meridian.testkit.simulation.network.Endpoint;
 /// A bank's connection and payment key without the SDK: it signs and sends what it is told to, and listens to nobody.
 public final class RogueGateway extends Host {
     private final int bank;
+    private final PublicKey paymentKey;
     private Network network = (_, _) -> {};
 
-    RogueGateway(World world, int bank, int site) {
+    RogueGateway(World world, int bank, PublicKey paymentKey, int site) {
         super(world, "rogue-" + (bank + 1), site);
         this.bank = bank;
+        this.paymentKey = paymentKey;
         world.network().distrust(this);
     }
 
@@ -29,7 +32,7 @@ public final class RogueGateway extends Host {
     }
 
     public Signer key() {
-        return world.founding().scheme.signer(world.founding().secrets.get(bank).paymentSeed());
+        return world.founding().keyring.signerOf(paymentKey);
     }
 
     public Batch sign(ChainHead after, List<? extends Operation> operations) {

@@ -8,12 +8,14 @@ import java.util.function.Function;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.roster.Roster;
 import meridian.testkit.simulation.machine.Dice;
 
 /// A bank's own systems, which outlive its gateways.
 public final class SimBank {
     private final World world;
     private final int index;
+    private final Roster roster;
     private final Dice dice;
     private final List<SimGateway> gateways = new ArrayList<>();
     private SimGateway gateway;
@@ -21,8 +23,16 @@ public final class SimBank {
     SimBank(World world, int index, int site) {
         this.world = world;
         this.index = index;
+        this.roster = world.checker().chain().roster();
         this.dice = world.dice().fork();
-        gateway = new SimGateway(world, "gateway-" + (index + 1), site, index, false);
+        gateway = new SimGateway(
+                world,
+                "gateway-" + (index + 1),
+                site,
+                index,
+                roster,
+                roster.bank(index).paymentKeys().getFirst(),
+                false);
         gateways.add(gateway);
     }
 
@@ -46,7 +56,7 @@ public final class SimBank {
     /// Starts a spare on another machine, with an empty disk.
     public SimGateway addSpare() {
         String name = gateways.getFirst().name() + (char) ('a' + gateways.size());
-        var spare = new SimGateway(world, name, gateway.site(), index, true);
+        var spare = new SimGateway(world, name, gateway.site(), index, roster, gateway.paymentKey(), true);
         gateways.add(spare);
         spare.start();
         return spare;

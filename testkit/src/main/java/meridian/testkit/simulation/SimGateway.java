@@ -23,9 +23,11 @@ import meridian.client.core.Environment;
 import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.roster.Roster;
 import meridian.testkit.invariant.Banks;
 import meridian.testkit.simulation.machine.SimProcess;
 import meridian.testkit.simulation.network.Endpoint;
@@ -38,15 +40,21 @@ public final class SimGateway extends Host {
     private static final Answer NO_ANSWER = Answer.uncertified(Status.PENDING, Reasons.STOPPED);
 
     private final int bank;
+    private final Roster roster;
     private final List<CompletableFuture<?>> calls = new ArrayList<>();
     private @Nullable SimIndex index;
     private @Nullable Gateway core;
+    private PublicKey keyOnDisk;
+    private PublicKey keyInUse;
     private boolean spare;
     private int takeovers;
 
-    SimGateway(World world, String name, int site, int bank, boolean spare) {
+    /// @param roster what its roster file holds
+    SimGateway(World world, String name, int site, int bank, Roster roster, PublicKey paymentKey, boolean spare) {
         super(world, name, site);
         this.bank = bank;
+        this.roster = roster;
+        this.keyOnDisk = this.keyInUse = paymentKey;
         this.spare = spare;
     }
 
@@ -72,6 +80,21 @@ public final class SimGateway extends Host {
         kill();
         note("loses its index");
         index = null;
+    }
+
+    /// The payment key that it signs with, or will at its next start.
+    public PublicKey paymentKey() {
+        return isUp() ? keyInUse : keyOnDisk;
+    }
+
+    /// Replaces the key in its file, and asks a running process to take it up. That may fail, so see [#paymentKey].
+    public void usePaymentKey(PublicKey key) {
+        keyOnDisk = key;
+        if (!isUp()) return;
+        process().run(() -> {
+            var _ = core().usePaymentKey(world.founding().keyring.signerOf(key), CALL_TIMEOUT)
+                    .thenRun(() -> keyInUse = key);
+        });
     }
 
     public void damageIndex() {
@@ -152,7 +175,7 @@ public final class SimGateway extends Host {
                 : index.reopen(life.loop("index"));
         var environment = new Environment(
                 founding.genesis,
-                founding.genesis.roster(),
+                roster,
                 List.of(),
                 founding.scheme,
                 bank,
@@ -161,8 +184,8 @@ public final class SimGateway extends Host {
                 network,
                 index,
                 machine.dice().fork());
-        core = new Gateway(
-                environment, founding.scheme.signer(founding.secrets.get(bank).paymentSeed()), listenerFor(life));
+        keyInUse = keyOnDisk;
+        core = new Gateway(environment, founding.keyring.signerOf(keyInUse), listenerFor(life));
         core.start();
         network.listen(core);
     }

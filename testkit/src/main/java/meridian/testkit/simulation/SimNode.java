@@ -37,6 +37,7 @@ public final class SimNode extends Host {
 
     private final Node founded;
     private final Set<PublicKey> keys = new HashSet<>();
+    private PublicKey identityKey;
     private Volume volume;
     private FollowerSettings followerSettings;
     private @Nullable Replica replica;
@@ -47,12 +48,13 @@ public final class SimNode extends Host {
     private int fences;
     private long height;
 
-    SimNode(World world, String machineName, String nodeName, int site, Volume volume) {
+    SimNode(World world, String machineName, Node founded, int site, Volume volume) {
         super(world, machineName, site);
-        this.founded = world.founding().genesis.roster().requireNode(nodeName);
+        this.founded = founded;
         this.volume = volume;
         this.followerSettings = world.tuning().follower();
-        this.mayBeFenced = !machineName.equals(nodeName);
+        this.mayBeFenced = !machineName.equals(founded.name());
+        this.identityKey = founded.identityKey();
         if (founded.votingKey() != null) keys.add(founded.votingKey());
         world.checker().onRelease(machineName, this::released);
     }
@@ -96,6 +98,10 @@ public final class SimNode extends Host {
     /// For filling, slowing or copying it. Use [#damage] for damage, so that a fence is expected.
     public Volume disk() {
         return volume;
+    }
+
+    public FollowerSettings settings() {
+        return followerSettings;
     }
 
     /// Takes effect at its next start.
@@ -198,9 +204,17 @@ public final class SimNode extends Host {
 
     /// The key that signs what it says about membership.
     public Signer identitySigner() {
-        Founding founding = world.founding();
-        return founding.scheme.signer(requireNonNull(
-                founding.secrets.get(founded.bank()).identitySeeds().get(identityName())));
+        return world.founding().keyring.signerOf(identityKey);
+    }
+
+    /// Replaces the key in its file, and restarts it if it runs.
+    public void useIdentityKey(PublicKey key) {
+        identityKey = key;
+        if (isUp()) restart();
+    }
+
+    Node founded() {
+        return founded;
     }
 
     @Override

@@ -5,8 +5,13 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Enactment;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.roster.Role;
+import meridian.testkit.invariant.Chain;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
@@ -29,6 +34,13 @@ public record Counts(Map<Measure, Long> values) {
         CONVICTIONS(Long::sum),
         /// A gateway became its bank's writer after another process had been.
         TAKEOVERS(Long::sum),
+        KEY_ROTATIONS(Long::sum),
+        SUSPENSIONS(Long::sum),
+        NEW_BANKS(Long::sum),
+        ACCOUNTS_OPENED(Long::sum),
+        HOLDS_POSTED(Long::sum),
+        ISSUES_AND_REDEMPTIONS(Long::sum),
+        DAYS_CLOSED(Long::sum),
         SLOWEST_RESUMPTION_MS(Math::max),
         SIMULATED_SECONDS(Long::sum),
         MESSAGES(Long::sum),
@@ -62,6 +74,7 @@ public record Counts(Map<Measure, Long> values) {
                 consortium.nodes().stream().mapToLong(SimNode::fences).sum());
         values.put(Measure.CONVICTIONS, (long) consortium.nodes(Role.CONVICTED).size());
         values.put(Measure.TAKEOVERS, takeovers(consortium));
+        values.putAll(ofBusiness(consortium.chain()));
         values.put(Measure.SLOWEST_RESUMPTION_MS, resumption.toMillis());
         values.put(Measure.SIMULATED_SECONDS, consortium.now().toSeconds());
         values.put(Measure.MESSAGES, consortium.network().messages());
@@ -79,6 +92,28 @@ public record Counts(Map<Measure, Long> values) {
         sum.putAll(values);
         other.values.forEach((measure, value) -> sum.merge(measure, value, measure.combine::applyAsLong));
         return new Counts(sum);
+    }
+
+    private static Map<Measure, Long> ofBusiness(Chain chain) {
+        return Map.of(
+                Measure.KEY_ROTATIONS,
+                        governed(
+                                chain,
+                                change -> change instanceof Change.AddKey || change instanceof Change.ReplaceNodeKey),
+                Measure.SUSPENSIONS,
+                        governed(chain, change -> change instanceof Change.SuspendBank act && act.suspended()),
+                Measure.NEW_BANKS, governed(chain, Change.AdmitBank.class::isInstance),
+                Measure.ACCOUNTS_OPENED, chain.applied(Kind.OPEN),
+                Measure.HOLDS_POSTED, chain.applied(Kind.POST_HOLD),
+                Measure.ISSUES_AND_REDEMPTIONS, chain.applied(Kind.ISSUE) + chain.applied(Kind.REDEEM),
+                Measure.DAYS_CLOSED, chain.day() - 1);
+    }
+
+    private static long governed(Chain chain, Predicate<Change> counted) {
+        return chain.deeds().stream()
+                .filter(deed -> deed instanceof Enactment.Governed act
+                        && counted.test(act.proposal().change()))
+                .count();
     }
 
     private static long swaps(Consortium consortium) {

@@ -32,7 +32,10 @@ enum Fault {
     IDLING(Liars::idle),
     TWIN(Liars::twin),
     GOVERNANCE(Governance::change),
-    ROGUE_BANK(RogueBank::start);
+    ROGUE_BANK(RogueBank::start),
+    KEY_ROTATION(Governance::rotateKey),
+    SUSPENSION(Governance::suspendBank),
+    NEW_BANK(Governance::admitBank);
 
     private final Consumer<Stage> strike;
 

@@ -1,14 +1,18 @@
 package meridian.testkit.simulation.search;
 
 import java.time.Duration;
+import java.util.List;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.act.ProvenKey;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Roster;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 
-/// Operators who change the roster in the middle of everything else.
+/// Operators who change the roster in the middle of everything else. [Upkeep] does what must follow a change.
 final class Governance {
     private static final Duration LIFE = Duration.ofSeconds(2);
 
@@ -26,8 +30,43 @@ final class Governance {
         }
     }
 
-    /// Every bank approves, and one node that may be in any state is asked to have it ordered.
-    private static void propose(Stage stage, Change change) {
+    static void rotateKey(Stage stage) {
+        Roster roster = stage.consortium.roster();
+        Bank bank = roster.bank(stage.dice.pick(stage.consortium.banks()).index());
+        String node = stage.anyNode().identityName();
+        Change change = switch (stage.dice.nextInt(4)) {
+            case 0 -> new Change.ReplaceNodeKey(node, newKey(stage, node));
+            case 1 -> new Change.AddKey(bank.name(), Change.KeyKind.GOVERNANCE, newKey(stage, bank.name()));
+            default -> new Change.AddKey(bank.name(), Change.KeyKind.PAYMENT, newKey(stage, bank.name()));
+        };
+        propose(stage, change);
+        // As for a stolen key, which is revoked while batches that it signed are under way.
+        if (stage.dice.nextBoolean()) stage.after(stage.dice.millis(20, 500), () -> revokeOldKey(stage, bank.index()));
+    }
+
+    static void revokeOldKey(Stage stage, int index) {
+        Bank bank = stage.consortium.roster().bank(index);
+        if (bank.paymentKeys().size() > 1)
+            propose(stage, new Change.RevokeKey(bank.name(), bank.paymentKeys().getFirst()));
+    }
+
+    /// The first bank is spared, so that somebody can always tell whether the ledger serves.
+    static void suspendBank(Stage stage) {
+        List<Bank> banks = stage.consortium.roster().banks();
+        int among = stage.dice.nextBoolean()
+                ? banks.size()
+                : stage.consortium.banks().size();
+        String bank = banks.get(stage.dice.nextInt(1, among)).name();
+        propose(stage, new Change.SuspendBank(bank, true));
+        stage.later(() -> propose(stage, new Change.SuspendBank(bank, false)));
+    }
+
+    static void admitBank(Stage stage) {
+        propose(stage, new Change.AdmitBank(stage.upkeep.newcomer()));
+    }
+
+    /// The banks that must approve do, and one node that may be in any state is asked to have it ordered.
+    static void propose(Stage stage, Change change) {
         Consortium consortium = stage.consortium;
         long ledgerMillis =
                 consortium.chain().commitAt(consortium.chain().height()).timeMillis();
@@ -36,6 +75,15 @@ final class Governance {
         if (!node.isUp()) return;
         var _ = node.replica()
                 .membership()
-                .submit(consortium.approved(proposal, consortium.roster().banks()));
+                .submit(consortium.approved(proposal, approversOf(change, consortium.roster())));
+    }
+
+    private static List<Bank> approversOf(Change change, Roster roster) {
+        if (change instanceof Change.OfOwnKey own) return List.of(roster.requireBank(own.bank()));
+        return roster.banks().stream().filter(bank -> !bank.suspended()).toList();
+    }
+
+    private static ProvenKey newKey(Stage stage, String holder) {
+        return ProvenKey.of(stage.consortium.keyring().newKey(stage.dice), holder, stage.consortium.domain());
     }
 }

@@ -17,12 +17,14 @@ public final class RandomRun {
 
     private final Dice dice;
     private final Consortium consortium;
+    private final Traffic traffic;
     private final Stage stage;
 
     private RandomRun(long seed) {
         dice = new Dice(seed).fork().fork();
         consortium = Setups.draw(seed, dice);
-        stage = new Stage(consortium, dice);
+        traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
+        stage = new Stage(consortium, dice, traffic);
     }
 
     /// Runs a seed to its end.
@@ -42,8 +44,7 @@ public final class RandomRun {
 
     private Counts play() {
         consortium.startAll();
-        var traffic =
-                new Traffic(consortium, Traffic.Mix.EVERYTHING).start(consortium.banks(), (double) dice.scale(3, 30));
+        traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
         strike();
@@ -53,7 +54,7 @@ public final class RandomRun {
         consortium.note("ends for everyone");
         recovery.withEveryone();
         traffic.stop();
-        settle(traffic);
+        settle();
         return Counts.of(consortium, resumed);
     }
 
@@ -74,7 +75,7 @@ public final class RandomRun {
     }
 
     /// Every payment that was left pending gets its outcome, and a run that the faults kept short is filled up.
-    private void settle(Traffic traffic) {
+    private void settle() {
         if (consortium.checker().views() < MIN_VIEWS) {
             var doubts = NetworkFaults.suspectEveryLeader(stage, 1);
             consortium

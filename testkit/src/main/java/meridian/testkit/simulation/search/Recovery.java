@@ -6,10 +6,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import meridian.client.GatewayState;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Role;
 import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
@@ -31,9 +35,13 @@ final class Recovery {
     private static final Duration CATCH_UP = Duration.ofSeconds(30);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+    /// The ledger takes so many fresh voting keys from one node before it makes the node wait.
+    private static final int FRESH_KEYS_AT_ONCE = 4;
+
     private final Stage stage;
     private final Consortium consortium;
     private final List<SimNode> healed = new ArrayList<>();
+    private final Set<SimBank> tookOverAgain = new HashSet<>();
     private final Map<SimNode, Interference> cuts = new HashMap<>();
 
     Recovery(Stage stage) {
@@ -63,9 +71,11 @@ final class Recovery {
     private Duration serveEveryBank() {
         List<Payment> probes = consortium.banks().stream()
                 .map(bank -> bank.account(0).pay(bank.account(7), 1))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         Duration began = consortium.now();
         while (!consortium.runUntil(RETRY_PAUSE, () -> probes.stream().allMatch(Payment::isCertified))) {
+            probes.removeIf(
+                    probe -> consortium.roster().bank(probe.bank().index()).suspended());
             // A swap that was under way needs a quorum of the new committee, which has only now returned.
             if (healQuorum()) began = consortium.now();
             Promise.PROGRESS.require(
@@ -80,14 +90,19 @@ final class Recovery {
     }
 
     /// Liars fall silent, and every other node must reach the top, get a usable key, and sign if it is seated.
+    /// Then every bank must be served, also one that was suspended.
     void withEveryone() {
         List<SimNode> honest =
                 consortium.nodes().stream().filter(this::isHonest).toList();
         consortium.nodes().stream().filter(node -> !isHonest(node)).forEach(Host::kill);
         honest.forEach(this::heal);
-        setClocksAlike();
+        stage.upkeep.reinstateAll();
         var deadline = consortium.within(CATCH_UP);
         honest.forEach(deadline::awaitCaughtUp);
+        if (honest.stream().anyMatch(node -> node.fences() > FRESH_KEYS_AT_ONCE)) setClocksAlike();
+        deadline.await(
+                "every bank to be reinstated",
+                () -> consortium.roster().banks().stream().noneMatch(Bank::suspended));
         for (SimNode node : honest) {
             if (consortium.roster().roleOf(node.name()) == Role.WATCHER) continue;
             deadline.await(node + " to hold a voting key that is in force", node::holdsKeyInForce);
@@ -97,6 +112,7 @@ final class Recovery {
                     () -> consortium.checker().committedHeightOf(node.name()) > height
                             || !consortium.roster().isSeated(node.name()));
         }
+        serveEveryBank();
     }
 
     private boolean healQuorum() {
@@ -167,10 +183,15 @@ final class Recovery {
         revive(bank.gateway());
     }
 
-    /// The last opening of a rival gateway may still arrive, and the bank's operator then takes over again.
+    /// The last opening of a rival gateway may still arrive, and the bank's operator then takes over again. The
+    /// rival is dead by then, so that is the only excuse for a writer that stands down, and it serves once.
     private void keepWriting() {
         for (SimBank bank : consortium.banks()) {
-            if (bank.gateway().core().status().state() == GatewayState.SUPERSEDED) bank.switchTo(bank.gateway());
+            if (bank.gateway().core().status().state() != GatewayState.SUPERSEDED) continue;
+            Promise.PROGRESS.require(
+                    bank.gateways().size() > 1 && tookOverAgain.add(bank),
+                    () -> bank.gateway() + " stood down though it has no rival");
+            bank.switchTo(bank.gateway());
         }
         consortium.after(RETRY_PAUSE, this::keepWriting);
     }

@@ -8,6 +8,7 @@ import meridian.protocol.roster.Role;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
 
@@ -16,10 +17,11 @@ import meridian.testkit.simulation.network.Interference;
 final class Stage {
     final Consortium consortium;
     final Dice dice;
+    final Upkeep upkeep;
     private final List<SimNode> unreliable;
     private boolean over;
 
-    Stage(Consortium consortium, Dice dice) {
+    Stage(Consortium consortium, Dice dice, Traffic traffic) {
         this.consortium = consortium;
         this.dice = dice;
         var candidates = new ArrayList<>(consortium.members());
@@ -27,6 +29,7 @@ final class Stage {
         var chosen = new ArrayList<>(dice.some(consortium.committee().faults(), candidates));
         chosen.addAll(dice.some(1, consortium.nodes(Role.WATCHER)));
         this.unreliable = List.copyOf(chosen);
+        this.upkeep = new Upkeep(this, traffic);
     }
 
     List<SimNode> unreliable() {
