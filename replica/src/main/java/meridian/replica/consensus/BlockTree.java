@@ -21,6 +21,9 @@ final class BlockTree {
 
     private static final int KEPT_BELOW_CERTIFIED = 48;
 
+    /// Batches are sought for this many blocks past the first that lacks one.
+    private static final int SOUGHT_BLOCKS = 24;
+
     private final BatchPool pool;
     private final Fetcher fetcher;
     private final Map<Hash, Link> links = new LinkedHashMap<>();
@@ -101,11 +104,11 @@ final class BlockTree {
         var whole = new ArrayList<Link>(headers.size());
         long timeMillis = root.timeMillis();
         long bytes = 0;
-        boolean unbroken = true;
+        int pastGap = 0;
         for (Link link : headers) {
             if (link.header.timeMillis() < timeMillis || bytes > 2L * Voter.MAX_UNCERTIFIED_BYTES) break;
-            unbroken &= assemble(link);
-            if (unbroken) whole.add(link);
+            if (assemble(link) && pastGap == 0) whole.add(link);
+            else if (isForgottenByOthers(link) || ++pastGap > SOUGHT_BLOCKS) break;
             timeMillis = link.header.timeMillis();
             bytes += link.block == null ? Limits.BLOCK_BYTES : link.sizeBytes();
         }
@@ -126,6 +129,11 @@ final class BlockTree {
         return hash.equals(root.block()) ? headers.reversed() : null;
     }
 
+    /// Such a block comes from catch-up, and asking members for its batches would only waste everyone's time.
+    private boolean isForgottenByOthers(Link link) {
+        return link.height() <= certifiedHeight - KEPT_BELOW_CERTIFIED;
+    }
+
     private boolean assemble(Link link) {
         if (link.block != null) return true;
         var batches = new ArrayList<Batch>(link.header.batches().size());
@@ -134,6 +142,7 @@ final class BlockTree {
             Pooled pooled = pool.get(hash);
             Batch batch = pooled != null ? pooled.batch() : link.fetched.get(hash);
             if (batch == null) {
+                if (isForgottenByOthers(link)) return false;
                 fetcher.wantBatch(link.hash, hash);
             } else {
                 batches.add(batch);
@@ -146,13 +155,26 @@ final class BlockTree {
         return true;
     }
 
-    /// The size of this block and its ancestors that have no certificate yet.
+    /// The batches of this block and its ancestors that have no certificate yet.
+    InFlight inFlight(Hash tip) {
+        var inFlight = new InFlight(root.heads().byBank().size());
+        for (Link link : uncertified(tip)) {
+            if (link.block != null) link.block.batches().forEach(inFlight::add);
+        }
+        return inFlight;
+    }
+
+    /// The size of [#inFlight], without a look at each batch.
     long uncertifiedBytes(Hash tip) {
-        long bytes = 0;
+        return uncertified(tip).stream().mapToLong(Link::sizeBytes).sum();
+    }
+
+    private List<Link> uncertified(Hash tip) {
+        var found = new ArrayList<Link>();
         for (Link link = links.get(tip); link != null && link.height() > certifiedHeight; ) {
-            bytes += link.sizeBytes();
+            found.add(link);
             link = links.get(link.header.parent());
         }
-        return bytes;
+        return found;
     }
 }

@@ -93,7 +93,7 @@ public final class Consensus {
                 around.patience());
         shortcuts = new Shortcuts(seat);
         lender = new Lender(seat, tree, around.batches(), shortcuts);
-        finalizer = new Finalizer(tree, guard, around.execute(), decisionDurable);
+        finalizer = new Finalizer(shared, around.execute(), decisionDurable);
         watch = new LeaderWatch(shared, finalizer);
         voter = new Voter(shared, watch, finalizer);
         pacemaker = new Pacemaker(shared, this::open);
@@ -174,6 +174,7 @@ public final class Consensus {
     }
 
     public void executed(Executed root) {
+        finalizer.executed(root.block());
         tree.executed(root);
     }
 
@@ -188,7 +189,7 @@ public final class Consensus {
         tree.certified(commit.height());
         finalizer.reach(commit.block(), commit.height());
         voter.prune();
-        if (proposer != null) proposer.wake();
+        if (proposer != null) proposer.certified(commit.height());
     }
 
     public void disconnected(Peer.Node peer) {

@@ -8,6 +8,7 @@ import meridian.replica.signing.SigningGuard;
 
 /// Hands finalized blocks to execution, in order and each once, after the journal has them.
 final class Finalizer {
+    private final Shared shared;
     private final BlockTree tree;
     private final SigningGuard guard;
     private final Consumer<Block> execute;
@@ -17,10 +18,11 @@ final class Finalizer {
     private Hash delivered;
     private long deliveredHeight;
 
-    Finalizer(BlockTree tree, SigningGuard guard, Consumer<Block> execute, Runnable decisionDurable) {
+    Finalizer(Shared shared, Consumer<Block> execute, Runnable decisionDurable) {
         this.decisionDurable = decisionDurable;
-        this.tree = tree;
-        this.guard = guard;
+        this.shared = shared;
+        this.tree = shared.tree();
+        this.guard = shared.guard();
         this.execute = execute;
         target = delivered = tree.root().block();
         height = deliveredHeight = tree.root().height();
@@ -36,6 +38,12 @@ final class Finalizer {
         target = block;
         height = blockHeight;
         advance();
+    }
+
+    void executed(Hash block) {
+        Link link = tree.get(block);
+        if (link != null && link.decided)
+            shared.patience().executed(shared.seat().now() - link.decidedNanos);
     }
 
     void deliverFromRoot() {
@@ -62,6 +70,7 @@ final class Finalizer {
             deliveredHeight = link.height();
             execute.accept(link.whole());
             link.decided = true;
+            link.decidedNanos = shared.seat().now();
             last = link;
         }
         if (last != null) guard.decide(last.whole(), decisionDurable);

@@ -12,6 +12,8 @@ public enum Grievance {
     WITHHOLDING,
     /// It stays within the timeout but is slower than the network explains.
     SLOW,
+    /// It fills its blocks with batches that execution skips.
+    PADDING,
     /// It holds ledger time back.
     CLOCK_BEHIND,
     /// A proof shows that it cheated.

@@ -3,52 +3,36 @@ package meridian.replica.consensus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.message.ConsensusMessage.OfferAct;
-import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.vote.Vote;
-import meridian.protocol.wire.Bytes;
-import meridian.replica.pool.ActPool;
-import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
 
-/// Judges the current leader from what a voter can see for itself. It times the leader and never a bank: a leader is
-/// blamed only for a batch that was next in its chain and that this node has handed over in person.
+/// Judges the current leader from what a voter can see for itself.
 final class LeaderWatch {
     private static final int CONGESTION_FACTOR = 16;
-    private static final int RELAY_BYTES = 256 << 10;
-    private static final long ACT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long CLOCK_GRACE_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long MAX_CLOCK_LAG_MILLIS = 3000;
-    /// Shorter than a suspicion lasts, so that a leader cannot keep the voters' doubts from overlapping.
-    private static final long INCOMPLETE_GRACE_NANOS = Duration.ofMillis(250).toNanos();
+    /// With this much in flight a leader has good reason to hold batches back, and for a moment afterwards.
+    private static final int CONGESTED_BYTES = InFlight.ASSURED_BYTES / 2;
+
+    private static final long CONGESTION_MEMORY_NANOS = Duration.ofMillis(300).toNanos();
 
     private record Waiting(long height, long sinceNanos) {}
-
-    private record Owed(Hash batch, long sinceNanos, boolean relayed) {}
 
     private final Shared shared;
     private final Seat seat;
     private final Finalizer finalizer;
     private final Deque<Waiting> unnotarized = new ArrayDeque<>();
     private final Deque<Waiting> unfinalized = new ArrayDeque<>();
-    private final Map<Integer, Owed> owed = new HashMap<>();
-    private final Set<Bytes> relayedActs = new HashSet<>();
+
     private Tardiness tardiness;
-    private Arrears arrears;
+    private Debts debts;
     private @Nullable Link latest;
     private long notarizedHeight;
     private long enteredNanos;
     private long proposedNanos;
-    private long completeNanos;
+    private long congestedUntilNanos;
     private long finalizedHeight;
     private long finalizedNanos;
 
@@ -57,19 +41,19 @@ final class LeaderWatch {
         this.seat = shared.seat();
         this.finalizer = finalizer;
         this.tardiness = new Tardiness(seat.now());
-        this.arrears = new Arrears(seat.now());
+        this.debts = new Debts(shared);
+        this.congestedUntilNanos = seat.now();
     }
 
     void enteredView() {
-        enteredNanos = proposedNanos = completeNanos = finalizedNanos = seat.now();
+        enteredNanos = proposedNanos = finalizedNanos = seat.now();
         latest = null;
         notarizedHeight = 0;
         unnotarized.clear();
         unfinalized.clear();
-        owed.clear();
-        relayedActs.clear();
+
         tardiness = new Tardiness(enteredNanos);
-        arrears = new Arrears(enteredNanos);
+        debts = new Debts(shared);
     }
 
     long inViewNanos() {
@@ -77,7 +61,7 @@ final class LeaderWatch {
     }
 
     void proposed(Link link, long arrivedNanos) {
-        if (latest != null && !shared.isCongested(latest.hash)) timeBatches(link, arrivedNanos);
+        if (latest != null && !isCongested(latest)) timeBatches(link, arrivedNanos);
         latest = link;
         proposedNanos = arrivedNanos;
 
@@ -88,7 +72,7 @@ final class LeaderWatch {
     void notarized(Vote vote) {
         if (vote.view() != shared.guard().view()) return;
         long now = seat.now();
-        boolean timed = latest != null && !shared.isCongested(latest.hash);
+        boolean timed = latest != null && !isCongested(latest);
         notarizedHeight = vote.height();
         while (!unnotarized.isEmpty() && unnotarized.getFirst().height() <= notarizedHeight) {
             long waitedNanos = now - unnotarized.removeFirst().sinceNanos();
@@ -124,12 +108,14 @@ final class LeaderWatch {
         long lateNanos = latest == null ? shared.patience().firstProposalTimeoutNanos() : timeoutNanos;
         if (now - proposedNanos > quietNanos + lateNanos) return Grievance.SILENT;
         if (latest == null) return null;
-        if (shared.isCongested(latest.hash)) timeoutNanos = stretchedByCongestion(timeoutNanos);
+        boolean congested = isCongested(latest);
+        if (congested) timeoutNanos = stretchedByCongestion(timeoutNanos);
         boolean votesStuck = isStuck(unnotarized, timeoutNanos);
         if (isStuck(unfinalized, timeoutNanos) || votesStuck || finalizesNothing(now, timeoutNanos))
             return Grievance.STALLED;
         if (shared.isLeader()) return null;
-        if (withholdsBatch(latest, now, timeoutNanos) || withholdsAct(now, timeoutNanos)) return Grievance.WITHHOLDING;
+        Grievance debt = debts.grievance(latest, proposedNanos, timeoutNanos, congested);
+        if (debt != null) return debt;
         if (tardiness.isPersistent(now)) return Grievance.SLOW;
         long lagMillis = shared.acceptableTimeMillis() - latest.header.timeMillis() - (now - proposedNanos) / 1_000_000;
         boolean holdsTimeBack = now - enteredNanos > CLOCK_GRACE_NANOS && lagMillis > MAX_CLOCK_LAG_MILLIS;
@@ -146,76 +132,18 @@ final class LeaderWatch {
         return now - finalizedNanos > shared.settings().idleInterval().toNanos() + 3 * timeoutNanos;
     }
 
+    private boolean isCongested(Link tip) {
+        long now = seat.now();
+        if (shared.tree().uncertifiedBytes(tip.hash) > CONGESTED_BYTES)
+            congestedUntilNanos = now + CONGESTION_MEMORY_NANOS;
+        return now - congestedUntilNanos < 0;
+    }
+
     private long stretchedByCongestion(long timeoutNanos) {
         return Math.max(
                 timeoutNanos,
                 Math.min(
                         CONGESTION_FACTOR * timeoutNanos,
                         shared.settings().maxTimeout().toNanos()));
-    }
-
-    private boolean withholdsBatch(Link tip, long now, long timeoutNanos) {
-        Path path = shared.tree().pathTo(tip.hash, tip.height());
-        // A leader can keep its newest block incomplete for ever, so after a moment it is judged by the whole ones.
-        if (path.complete() || shared.tree().isFarBehind()) completeNanos = now;
-        if (!path.complete() && now - completeNanos < INCOMPLETE_GRACE_NANOS) return false;
-        arrears.advance(now, shared.isCongested(tip.hash));
-        Heads heads = path.heads();
-        boolean withheld = false;
-        for (int bank = 0; bank < heads.byBank().size(); bank++) {
-            withheld |= rations(bank, heads.of(bank), now - timeoutNanos);
-            Owed debt = debt(bank, heads.of(bank), now);
-            if (debt == null) continue;
-            long waitedNanos = now - debt.sinceNanos();
-            withheld |= debt.relayed() && waitedNanos > timeoutNanos;
-            if (!debt.relayed() && waitedNanos > timeoutNanos / 3) {
-                relay(bank, heads.of(bank));
-                owed.put(bank, new Owed(debt.batch(), now - timeoutNanos / 3, true));
-            }
-        }
-        return withheld;
-    }
-
-    private boolean rations(int bank, ChainHead head, long overdueBeforeNanos) {
-        Pooled next = shared.batches().next(bank, head);
-        boolean overdue = next != null && next.arrivedNanos() - overdueBeforeNanos < 0;
-        return arrears.isRationed(bank, overdue, head.sequence(), () -> relay(bank, head));
-    }
-
-    private @Nullable Owed debt(int bank, ChainHead head, long now) {
-        Pooled next = shared.batches().next(bank, head);
-        if (next == null) return null;
-        Hash hash = next.batch().hash();
-        long sinceNanos =
-                Math.max(next.arrivedNanos(), now - shared.settings().tick().toNanos());
-        return owed.compute(
-                bank, (_, old) -> old != null && old.batch().equals(hash) ? old : new Owed(hash, sinceNanos, false));
-    }
-
-    /// Hands the leader a bank's next batches, in case the bank left it out, and returns the sequence that they reach.
-    private long relay(int bank, ChainHead from) {
-        ChainHead head = from;
-        for (int bytes = 0; bytes < RELAY_BYTES; ) {
-            Pooled next = shared.batches().next(bank, head);
-            if (next == null) break;
-            seat.send(shared.leaderSeat(), new RelayedBatch(next.batch()));
-            bytes += next.batch().sizeBytes();
-            head = Objects.requireNonNull(head.after(next.batch()));
-        }
-        return head.sequence();
-    }
-
-    private boolean withholdsAct(long now, long timeoutNanos) {
-        List<ActPool.Waiting> waiting = shared.acts().waiting();
-        if (waiting.isEmpty()) {
-            relayedActs.clear();
-            return false;
-        }
-        ActPool.Waiting oldest = waiting.getFirst();
-        long waitedNanos = now - Math.max(oldest.sinceNanos(), enteredNanos);
-        if (waitedNanos > timeoutNanos / 3 && relayedActs.add(oldest.act())) {
-            seat.send(shared.leaderSeat(), new OfferAct(oldest.act()));
-        }
-        return waitedNanos > ACT_TIMEOUT_NANOS + timeoutNanos;
     }
 }

@@ -24,8 +24,13 @@ final class Link {
     /// Whether it was handed to execution as final.
     boolean decided;
 
+    long decidedNanos;
+
     @Nullable
     Heads heads;
+
+    /// The size of its batches that execution will skip. Known together with the heads.
+    int skippedBytes;
 
     Link(Hash hash, BlockHeader header) {
         this.hash = hash;

@@ -19,7 +19,11 @@ record Path(Executed root, List<Link> links, boolean complete) {
     Heads heads() {
         Heads heads = root.heads();
         for (Link link : links) {
-            if (link.heads == null) link.heads = heads.after(link.whole(), root.keyInForce());
+            if (link.heads == null) {
+                link.skippedBytes = 0;
+                link.heads =
+                        heads.after(link.whole(), root.keyInForce(), batch -> link.skippedBytes += batch.sizeBytes());
+            }
             heads = link.heads;
         }
         return heads;

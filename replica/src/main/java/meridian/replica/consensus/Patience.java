@@ -9,6 +9,7 @@ import java.util.Deque;
 public final class Patience {
     private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long JITTER_NANOS = Duration.ofMillis(6).toNanos();
+    private static final long MAX_EXECUTION_NANOS = Duration.ofMillis(250).toNanos();
     private static final int MAX_DOUBLINGS = 10;
 
     private final OrderingSettings settings;
@@ -19,6 +20,7 @@ public final class Patience {
     private long syncNanos;
     private long lagNanos;
     private long usualLagNanos;
+    private long executionNanos;
 
     public Patience(OrderingSettings settings) {
         this.settings = settings;
@@ -32,6 +34,11 @@ public final class Patience {
         roundTripNanos = quorumRoundTripNanos;
         syncNanos = ownSyncNanos;
         recentChangesNanos.removeIf(changed -> nowNanos - changed > MEMORY_NANOS);
+    }
+
+    /// A block's result came this long after it was final.
+    void executed(long tookNanos) {
+        executionNanos += (Math.min(tookNanos, MAX_EXECUTION_NANOS) - executionNanos) / 8;
     }
 
     void viewChanged(long nowNanos) {
@@ -77,12 +84,7 @@ public final class Patience {
     /// The longest that a batch should take from reaching a voter to coming back in a proposal. The detour through
     /// the leader is at most one round trip.
     long promptNanos() {
-        return stretched(roundTripNanos + 2 * settings.blockInterval().toNanos() + JITTER_NANOS);
-    }
-
-    /// The longest that a busy leader may let batches gather, and still be prompt for banks at a usual detour.
-    long longestIntervalNanos() {
-        return 2 * settings.blockInterval().toNanos() + roundTripNanos / 2;
+        return stretched(roundTripNanos + 2 * settings.blockInterval().toNanos() + JITTER_NANOS) + 2 * strainNanos();
     }
 
     /// The longest that a prompt leader's block should take from reaching a voter to being notarized.
@@ -91,13 +93,18 @@ public final class Patience {
     }
 
     private long ownDelayNanos() {
-        return lagNanos + 2 * usualLagNanos;
+        return lagNanos + 2 * usualLagNanos + executionNanos;
     }
 
-    /// How much may be ordered and not yet certified: enough to keep the pipeline full, and little enough that a
-    /// backlog waits in the pools, where banks are served fairly.
-    long inFlightBytes() {
-        return Math.min((2 << 20) + roundTripNanos / 6, Voter.MAX_UNCERTIFIED_BYTES / 2);
+    /// A leader spaces its blocks out when the members are short of CPU or disk. This node judges that by its own work
+    /// on final blocks, which a leader can lengthen only with real load.
+    private long strainNanos() {
+        return Math.max(
+                0,
+                executionNanos
+                        + syncNanos
+                        + usualLagNanos
+                        - settings.blockInterval().toNanos());
     }
 
     /// The first f changes are free, since f bad leaders in a row say nothing about the network.

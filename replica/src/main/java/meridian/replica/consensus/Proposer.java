@@ -14,21 +14,21 @@ import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.FairSelector;
+import meridian.replica.pool.Heads;
 import org.jspecify.annotations.Nullable;
 
 /// Leads one view: streams blocks on top of its own last one, without waiting for their votes.
 final class Proposer {
     private static final int MAX_UNFINALIZED_BLOCKS = 128;
-    /// A full block is this fraction of what may be in flight, so that the next is ready whenever one has executed.
-    private static final int FULL_BLOCKS_IN_FLIGHT = 4;
-    /// With up to this much in flight, blocks come as often as the settings allow.
-    private static final int BYTES_PER_INTERVAL = 512 << 10;
+    /// The rest of a block is room for the banks' assured shares.
+    private static final int BUDGET_BYTES = Limits.BLOCK_BYTES / 2;
 
     private static final long CAUTION_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final Shared shared;
     private final Seat seat;
     private final FairSelector selector;
+    private final Pace pace;
     private final Shortcuts shortcuts;
     private final Voter voter;
     private final long view;
@@ -46,6 +46,7 @@ final class Proposer {
         this.shared = shared;
         this.seat = shared.seat();
         this.selector = new FairSelector(shared.batches());
+        this.pace = new Pace(shared.settings(), shared.patience());
         this.shortcuts = shortcuts;
         this.voter = voter;
         this.view = shared.guard().view();
@@ -60,6 +61,11 @@ final class Proposer {
         if (scheduled) return;
         if (first || untilIntervalEndsNanos() <= 0) propose();
         else schedule();
+    }
+
+    void certified(long height) {
+        pace.certified(height, seat.now());
+        wake();
     }
 
     private void schedule() {
@@ -87,10 +93,11 @@ final class Proposer {
         shared.arrivals().collect();
         Path path = shared.tree().pathTo(tip, tipHeight);
         if (!path.complete()) return;
-        long uncertifiedBytes = shared.tree().uncertifiedBytes(tip);
-        long room = roomBytes(uncertifiedBytes);
-        shortcuts.busy(uncertifiedBytes >= fullBlockBytes());
-        List<Batch> batches = selector.select(path.heads(), room, shortcuts);
+        Heads heads = path.heads();
+        InFlight inFlight = shared.tree().inFlight(tip);
+        long room = pace.windowBytes() - inFlight.bytes();
+        shortcuts.inFlight(inFlight.bytes());
+        List<Batch> batches = selector.select(heads, Math.min(room, BUDGET_BYTES), inFlight::assuredBytes, shortcuts);
         List<Bytes> acts = shared.acts().waiting().stream()
                 .limit(Limits.BLOCK_ACTS)
                 .map(ActPool.Waiting::act)
@@ -104,28 +111,11 @@ final class Proposer {
         }
         long timeMillis = Math.max(path.timeMillis(), timeToStampMillis());
         Block block = Block.of(seat.epoch(), view, tipHeight + 1, tip, timeMillis, batches, acts);
-        boolean full = (room > 0 && block.sizeBytes() >= room) || batches.size() == Limits.BLOCK_BATCHES;
-        intervalNanos = intervalNanos(full ? 0 : uncertifiedBytes);
-        shortcuts.busy(uncertifiedBytes + block.sizeBytes() >= fullBlockBytes());
+        boolean full = block.sizeBytes() >= BUDGET_BYTES || batches.size() == Limits.BLOCK_BATCHES;
+        intervalNanos = full ? shared.settings().blockInterval().toNanos() : pace.intervalNanos();
+        pace.proposed(block.height(), startedNanos, block.sizeBytes(), block.sizeBytes() >= room);
+        shortcuts.inFlight(inFlight.bytes() + block.sizeBytes());
         publish(block, startedNanos);
-    }
-
-    /// A whole block or nothing: refilling each bit of room as it opens would keep blocks small just when their fixed
-    /// costs matter most.
-    private long roomBytes(long uncertifiedBytes) {
-        return uncertifiedBytes + fullBlockBytes() <= shared.patience().inFlightBytes() ? fullBlockBytes() : 0;
-    }
-
-    private long fullBlockBytes() {
-        return Math.min(shared.patience().inFlightBytes() / FULL_BLOCKS_IN_FLIGHT, FairSelector.MAX_BUDGET_BYTES);
-    }
-
-    /// A transfer costs less in a large block, whose accounts share more of the state tree. So the more is in flight,
-    /// the longer batches gather.
-    private long intervalNanos(long uncertifiedBytes) {
-        long leastNanos = shared.settings().blockInterval().toNanos();
-        long nanos = leastNanos * uncertifiedBytes / BYTES_PER_INTERVAL;
-        return Math.clamp(nanos, leastNanos, shared.patience().longestIntervalNanos());
     }
 
     /// The quorum with the latest clocks may include members that do not vote. So after a failed view every clock is

@@ -1,6 +1,5 @@
 package meridian.replica.consensus;
 
-import meridian.protocol.crypto.Hash;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
@@ -34,10 +33,5 @@ record Shared(
     /// This node's time, held back as far as that many of the members that it hears need in order to accept it.
     long timeAcceptedBy(int members) {
         return seat.wallMillis() + Math.min(0, health.clockOffsetMillis(members) + Voter.MAX_CLOCK_LEAD_MILLIS / 2);
-    }
-
-    /// Whether so much is waiting for certificates that a leader has good reason to hold batches back.
-    boolean isCongested(Hash tip) {
-        return tree.uncertifiedBytes(tip) > patience.inFlightBytes() / 2;
     }
 }

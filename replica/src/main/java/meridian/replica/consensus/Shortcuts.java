@@ -1,5 +1,6 @@
 package meridian.replica.consensus;
 
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,11 +9,24 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.replica.pool.FairSelector;
+import meridian.replica.pool.Pooled;
 
 /// Naming batches by hash is a shortcut that works only if banks send to every member. A bank whose batches f+1 members
 /// had to fetch loses it for a while: the leader relays that bank's batches itself, at a limited rate, so the bank
 /// slows only itself.
+///
+/// Under load an honest bank's batches are late too, and relaying them would starve a large one. So a busy leader first
+/// holds them back, for longer each time, which cures lateness and nothing else.
 final class Shortcuts implements FairSelector.Gate {
+    private static final System.Logger LOG = System.getLogger(Shortcuts.class.getName());
+
+    static final long MAX_HOLD_NANOS = Duration.ofMillis(120).toNanos();
+    private static final long MIN_HOLD_NANOS = MAX_HOLD_NANOS / 8;
+    private static final long HOLD_HALF_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /// Requests for blocks that were proposed before a hold was lengthened say nothing about the new one.
+    private static final long SETTLING_NANOS = Duration.ofMillis(200).toNanos();
+
     private static final long PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
     /// This much of a batch travels as fast as the proposal that follows it.
@@ -27,6 +41,17 @@ final class Shortcuts implements FairSelector.Gate {
         long lostNanos;
         Hash relayed = Hash.ZERO;
         long readyNanos;
+        long holdNanos;
+        long heldSinceNanos;
+
+        boolean isLost(long nowNanos) {
+            return lost && nowNanos - lostNanos <= PENALTY_NANOS;
+        }
+
+        long holdNanos(long nowNanos) {
+            long halvings = Math.max(0, nowNanos - heldSinceNanos) / HOLD_HALF_LIFE_NANOS;
+            return holdNanos >> Math.min(halvings, Long.SIZE - 1);
+        }
     }
 
     private final Seat seat;
@@ -37,32 +62,39 @@ final class Shortcuts implements FairSelector.Gate {
         this.seat = seat;
     }
 
-    /// With a full block's worth in flight, an honest bank's batches are often late too, and relaying them would starve
-    /// a large bank.
-    void busy(boolean now) {
-        busy = now;
+    void inFlight(long bytes) {
+        busy = bytes >= InFlight.ASSURED_BYTES;
     }
 
     void fetched(Batch batch, int bySeat) {
-        if (busy) return;
         long now = seat.now();
         Standing bank = banks.computeIfAbsent(batch.bank(), _ -> new Standing());
+        if (bank.isLost(now) || (bank.holdNanos > 0 && now - bank.heldSinceNanos < SETTLING_NANOS)) return;
         if (bank.fetchers.isEmpty() || now - bank.fetchersSinceNanos > EVIDENCE_NANOS) {
             bank.fetchers.clear();
             bank.fetchersSinceNanos = now;
         }
         bank.fetchers.set(bySeat);
-        if (bank.fetchers.cardinality() > seat.committee().faults()) {
+        if (bank.fetchers.cardinality() <= seat.committee().faults()) return;
+        bank.fetchers.clear();
+        if (busy && bank.holdNanos(now) < MAX_HOLD_NANOS) {
+            bank.holdNanos = Math.clamp(2 * bank.holdNanos(now), MIN_HOLD_NANOS, MAX_HOLD_NANOS);
+            bank.heldSinceNanos = now;
+        } else {
             bank.lost = true;
             bank.lostNanos = now;
+            bank.heldSinceNanos = now + PENALTY_NANOS - SETTLING_NANOS;
+            LOG.log(Level.INFO, () -> "relays the batches of bank " + batch.bank() + ", which members had to fetch");
         }
     }
 
     @Override
-    public boolean lets(Batch batch, int bankBytesInBlock) {
+    public boolean lets(Pooled pooled, int bankBytesInBlock) {
+        Batch batch = pooled.batch();
         Standing bank = banks.get(batch.bank());
         long now = seat.now();
-        if (bank == null || !bank.lost || now - bank.lostNanos > PENALTY_NANOS) return true;
+        if (bank == null) return true;
+        if (!bank.isLost(now)) return !busy || now - pooled.arrivedNanos() >= bank.holdNanos(now);
         if (bankBytesInBlock > 4 * FREE_BYTES) return false;
         if (!bank.relayed.equals(batch.hash())) {
             seat.broadcast(new RelayedBatch(batch));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.IntToLongFunction;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
@@ -15,18 +16,15 @@ import meridian.protocol.chain.Limits;
 /// Fills blocks so that banks share their bytes equally, by start-time fair queueing. A bank that sends little is
 /// always at the front, however much the others have waiting.
 public final class FairSelector {
-    /// Leaves room for the largest batch and its header on top.
-    public static final int MAX_BUDGET_BYTES = Limits.BLOCK_BYTES - Limits.BATCH_BYTES - 1024;
-
     /// May hold a bank's next batch back for now.
     public interface Gate {
-        boolean lets(Batch batch, int bankBytesInBlock);
+        boolean lets(Pooled pooled, int bankBytesInBlock);
     }
 
-    private record Candidate(long turn, Batch batch, ChainHead head, int bankBytesInBlock) {}
+    private record Candidate(long turn, Pooled pooled, ChainHead head, int bankBytesInBlock) {}
 
     private static final Comparator<Candidate> ORDER = Comparator.comparingLong(Candidate::turn)
-            .thenComparingInt(candidate -> candidate.batch().sizeBytes());
+            .thenComparingInt(candidate -> candidate.pooled().batch().sizeBytes());
 
     private final BatchPool pool;
     private final Map<Integer, Long> nextTurns = new HashMap<>();
@@ -37,19 +35,24 @@ public final class FairSelector {
     }
 
     /// Batches that all apply, in this order, after `heads`. The last may overshoot the budget, so none is too big.
-    public List<Batch> select(Heads heads, long budgetBytes, Gate gate) {
+    ///
+    /// @param assuredBytes how much each bank may add once the budget is spent
+    public List<Batch> select(Heads heads, long budgetBytes, IntToLongFunction assuredBytes, Gate gate) {
         var candidates = new PriorityQueue<>(ORDER);
         for (int bank = 0; bank < heads.byBank().size(); bank++) offer(candidates, bank, heads.of(bank), 0);
         var selected = new ArrayList<Batch>();
-        long room = Math.min(budgetBytes, MAX_BUDGET_BYTES);
-        while (room > 0 && selected.size() < Limits.BLOCK_BATCHES && !candidates.isEmpty()) {
+        long bytes = 0;
+        while (selected.size() < Limits.BLOCK_BATCHES && !candidates.isEmpty()) {
             Candidate next = candidates.remove();
-            Batch batch = next.batch();
-            if (!gate.lets(batch, next.bankBytesInBlock())) continue;
+            Batch batch = next.pooled().batch();
+            boolean inBudget = bytes < budgetBytes;
+            boolean assured = next.bankBytesInBlock() + batch.sizeBytes() <= assuredBytes.applyAsLong(batch.bank());
+            if (!(inBudget || assured) || bytes + batch.sizeBytes() > Limits.BLOCK_BYTES) continue;
+            if (!gate.lets(next.pooled(), next.bankBytesInBlock())) continue;
             selected.add(batch);
-            room -= batch.sizeBytes();
-            turn = next.turn();
-            nextTurns.put(batch.bank(), turn + batch.sizeBytes());
+            bytes += batch.sizeBytes();
+            if (inBudget) turn = next.turn();
+            nextTurns.put(batch.bank(), next.turn() + batch.sizeBytes());
             ChainHead head = Objects.requireNonNull(next.head().after(batch));
             offer(candidates, batch.bank(), head, next.bankBytesInBlock() + batch.sizeBytes());
         }
@@ -59,7 +62,6 @@ public final class FairSelector {
     private void offer(Queue<Candidate> candidates, int bank, ChainHead head, int bankBytesInBlock) {
         Pooled next = pool.next(bank, head);
         if (next == null) return;
-        candidates.add(
-                new Candidate(Math.max(turn, nextTurns.getOrDefault(bank, 0L)), next.batch(), head, bankBytesInBlock));
+        candidates.add(new Candidate(Math.max(turn, nextTurns.getOrDefault(bank, 0L)), next, head, bankBytesInBlock));
     }
 }

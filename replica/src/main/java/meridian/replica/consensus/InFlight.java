@@ -1,0 +1,39 @@
+package meridian.replica.consensus;
+
+import meridian.protocol.chain.Batch;
+
+/// What is ordered but not yet certified, in all and for each bank.
+final class InFlight {
+    /// A leader may always have this much in flight, and every bank has a right to its even share of it.
+    static final int ASSURED_BYTES = 1 << 20;
+
+    private final long[] bytesByBank;
+    private long bytes;
+
+    InFlight(int banks) {
+        bytesByBank = new long[banks];
+    }
+
+    void add(Batch batch) {
+        bytes += batch.sizeBytes();
+        if (batch.bank() < bytesByBank.length) bytesByBank[batch.bank()] += batch.sizeBytes();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /// How much more of this bank's the leader has to order at once, however much else is waiting.
+    long assuredBytes(int bank) {
+        return shareBytes() - bytesByBank[bank];
+    }
+
+    /// Whether the batch is assured even to a leader that has seen fewer certificates than this node.
+    boolean isClearlyAssured(Batch batch) {
+        return batch.sizeBytes() <= assuredBytes(batch.bank()) - shareBytes() / 2;
+    }
+
+    private long shareBytes() {
+        return ASSURED_BYTES / bytesByBank.length;
+    }
+}
