@@ -1,16 +1,11 @@
 package meridian.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
-import meridian.node.platform.FileDisk;
 import meridian.protocol.wire.MalformedException;
 
 /// The files that banks pass to each other. None holds a secret, and any may come from a hostile bank.
@@ -37,23 +32,7 @@ public final class PublicFiles {
 
     /// Replaces the file in one durable step, and prints its path as the command's result.
     public static void publish(Path file, byte[] content) throws IOException {
-        replace(file, content);
+        DurableFiles.replace(file, content);
         Terminal.out().println(file);
-    }
-
-    public static void replace(Path file, byte[] content) throws IOException {
-        Path partial = file.resolveSibling(file.getFileName() + ".new");
-        Files.write(
-                partial,
-                content,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        move(partial, file);
-    }
-
-    public static void move(Path from, Path to) throws IOException {
-        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
-        FileDisk.at(requireNonNull(to.toAbsolutePath().getParent())).sync();
     }
 }

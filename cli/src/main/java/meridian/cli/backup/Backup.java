@@ -1,5 +1,6 @@
 package meridian.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 
@@ -13,8 +14,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.DurableFiles;
 import meridian.cli.Progress;
-import meridian.cli.layout.DurableFiles;
 import meridian.protocol.crypto.Hash;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
@@ -65,10 +66,14 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
         if (!Files.isRegularFile(folder.resolve(LIST))) {
             throw new CommandFailure(folder + " is not a node's backup, or was never finished");
         }
-        List<String> lines = Files.readAllLines(folder.resolve(LIST));
-        if (lines.size() < 2 || !lines.getFirst().equals(FORMAT + ledger)) {
-            throw new CommandFailure(folder + " is a backup of another ledger, or of an unknown version");
+        List<String> lines = new String(Files.readAllBytes(folder.resolve(LIST)), UTF_8)
+                .lines()
+                .toList();
+        if (lines.size() < 2 || !lines.getFirst().startsWith(FORMAT)) {
+            throw new CommandFailure(folder + " is damaged, or of a newer format than " + FORMAT.strip());
         }
+        if (!lines.getFirst().equals(FORMAT + ledger))
+            throw new CommandFailure(folder + " is a backup of another ledger");
         List<String> files = lines.subList(2, lines.size());
         for (String file : files) {
             if (!FILE.matcher(file).matches()) throw new CommandFailure(folder + " lists the foreign file " + file);

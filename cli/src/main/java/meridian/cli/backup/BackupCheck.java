@@ -3,14 +3,12 @@ package meridian.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.node.NodeSettings;
@@ -29,6 +27,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
+import org.apache.commons.io.file.PathUtils;
 
 /// Checks a backup by starting a node's own pipeline on it, with no network. That checks the snapshot against its
 /// certificate and replays the later blocks up to the last certificate. Every older block is read for its checksum.
@@ -63,9 +62,7 @@ final class BackupCheck {
         } catch (CompletionException e) {
             throw e.getCause() instanceof CommandFailure failure ? failure : e;
         } finally {
-            try (Stream<Path> all = Files.walk(scratch)) {
-                for (Path path : all.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
-            }
+            PathUtils.deleteDirectory(scratch);
         }
     }
 

@@ -2,6 +2,7 @@ package meridian.cli.banking;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -11,8 +12,10 @@ import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.banking.Sending.Request;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.CsvInput;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,11 +27,25 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AccountCommand extends CommandGroup {
     /// Which accounts, as a picocli `@Mixin`.
     static final class Accounts {
-        @Parameters(paramLabel = "ACCOUNT", arity = "1..*", description = "Such as B01-900001.")
+        @Parameters(paramLabel = "ACCOUNT", description = "Such as B01-900001.")
         List<String> written = List.of();
 
         @Option(names = "--count", paramLabel = "N", description = "This many consecutive numbers from each ACCOUNT.")
         long count = 1;
+
+        @Option(names = "--file", paramLabel = "F", description = "CSV with the column account, in place of ACCOUNT.")
+        @Nullable
+        Path file;
+
+        /// The whole file is read first, so that a malformed one changes nothing.
+        List<String> firsts(Spellings spellings) throws IOException {
+            if (written.isEmpty() == (file == null)) throw new CommandFailure("give either ACCOUNT or --file");
+            if (file == null)
+                return written.stream().map(spellings::accountText).toList();
+            var listed = new ArrayList<String>();
+            CsvInput.read(file, List.of("account"), row -> listed.add(row.get("account", spellings::accountText)));
+            return listed;
+        }
     }
 
     @Command(name = "open", description = "Open accounts with nothing in them. A number is never used twice.")
@@ -54,10 +71,9 @@ public final class AccountCommand extends CommandGroup {
     private static void change(Kind kind, Sending sending, Accounts accounts) throws IOException, InterruptedException {
         if (accounts.count < 1) throw new CommandFailure("--count must be at least 1");
         boolean single = accounts.written.size() == 1 && accounts.count == 1;
-        var firsts = new ArrayList<String>();
-        for (String written : accounts.written) {
-            firsts.add(sending.account(written));
-            if (accounts.count - 1 > AccountId.MAX_NUMBER - numberOf(written)) {
+        List<String> firsts = accounts.firsts(sending.spellings());
+        for (String first : firsts) {
+            if (accounts.count - 1 > AccountId.MAX_NUMBER - numberOf(first)) {
                 throw new CommandFailure("account numbers end at " + AccountId.MAX_NUMBER);
             }
         }

@@ -83,7 +83,7 @@ public final class DayCommand extends CommandGroup {
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         try (var http = new ClusterHttp(cluster)) {
-            new DayReports(cluster, http, day).copyStatement(subject, format, date, System.out);
+            new DayReports(cluster, http, day).printStatement(subject, format, date);
         }
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -18,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
-import meridian.cli.Progress;
+import meridian.cli.Download;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -33,35 +32,17 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
     /// A gateway answers once it has proven the whole day, and gives up by itself when the nodes stop serving it.
     private static final Duration LONGEST_READ = Duration.ofHours(12);
 
-    /// Copies a statement as it arrives. `subject` is a bank, or one of its accounts.
-    void copyStatement(String subject, String format, @Nullable LocalDate date, OutputStream out)
-            throws IOException, InterruptedException {
+    /// `subject` is a bank, or one of its accounts.
+    void printStatement(String subject, String format, @Nullable LocalDate date) throws InterruptedException {
         String bank = subject.split("-", -1)[0];
         String query = "?format=" + URLEncoder.encode(format, UTF_8) + (date == null ? "" : "&date=" + date)
                 + (bank.equals(subject) ? "" : "&account=" + URLEncoder.encode(subject, UTF_8));
-        try (InputStream statement = await(bank, start(() -> open(bank, "statement" + query)))) {
-            var progress = new Progress();
-            var buffer = new byte[1 << 16];
-            long total = 0;
-            for (int length; (length = readSome(statement, buffer)) >= 0; ) {
-                out.write(buffer, 0, length);
-                long megabytes = (total += length) / 1_000_000;
-                progress.report(() -> megabytes + " MB are written");
-            }
-        }
+        Download.print(await(bank, start(() -> open(bank, "statement" + query))), "the statement");
     }
 
-    private static int readSome(InputStream statement, byte[] buffer) {
-        try {
-            return statement.read(buffer);
-        } catch (IOException e) {
-            throw new CommandFailure("the statement was cut short: " + Causes.describe(e), e);
-        }
-    }
-
-    /// Each bank proves only its own position, so the sum is checked when all were asked.
+    /// Each bank proves only its own position, so the sum is checked when all that traded with each other were asked.
     ///
-    /// @param chosen empty for all
+    /// @param chosen empty for all that the folder has
     void printPositions(List<String> chosen, boolean byPair) throws InterruptedException {
         List<String> banks =
                 chosen.isEmpty() ? cluster.gateways().stream().map(Entry::bank).toList() : chosen;
@@ -70,13 +51,18 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
         for (int i = 0; i < banks.size(); i++) positions.add(await(banks.get(i), asked.get(i)));
         if (byPair) printPairs(positions);
         else printBanks(positions);
-        if (!chosen.isEmpty()) return;
+        if (!banks.containsAll(counterparties(positions))) return;
         BigDecimal sum = positions.stream().map(DayReports::net).reduce(BigDecimal.ZERO, BigDecimal::add);
-        if (sum.signum() != 0) {
-            throw new CommandFailure(
-                    "the positions sum to " + sum.toPlainString() + "; is a bank missing from cluster.json?");
-        }
+        if (sum.signum() != 0)
+            throw new CommandFailure("the positions sum to " + sum.toPlainString() + ", not to zero");
         Terminal.note("The positions of " + banks.size() + " banks sum to zero");
+    }
+
+    private static List<String> counterparties(List<JsonNode> positions) {
+        return positions.stream()
+                .flatMap(bank -> bank.path("pairs").valueStream())
+                .map(pair -> Json.text(pair, "counterparty"))
+                .toList();
     }
 
     private static void printBanks(List<JsonNode> positions) {

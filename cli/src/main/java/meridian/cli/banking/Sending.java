@@ -180,7 +180,7 @@ final class Sending {
         return UUID.fromString(Json.text(request.json, "id"));
     }
 
-    private Spellings spellings() throws IOException {
+    Spellings spellings() throws IOException {
         if (spellings == null) spellings = Spellings.of(dir.open().genesis());
         return spellings;
     }

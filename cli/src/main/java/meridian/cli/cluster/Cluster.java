@@ -1,7 +1,5 @@
 package meridian.cli.cluster;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.DurableFiles;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.genesis.Genesis;
 import meridian.transport.process.SecretFiles;
@@ -42,7 +41,11 @@ public record Cluster(Path dir, ClusterFile file) {
         Path path = dir.resolve(ClusterFile.NAME);
         try {
             ClusterFile file = JSON.readValue(Files.readAllBytes(path), ClusterFile.class);
-            if (file.version() != ClusterFile.VERSION) throw new CommandFailure(path + " has an unknown version");
+            if (file == null) throw new CommandFailure(path + " is damaged");
+            if (file.version() != ClusterFile.VERSION) {
+                throw new CommandFailure(path + " has version " + file.version() + ", and this release reads version "
+                        + ClusterFile.VERSION);
+            }
             return new Cluster(dir.toRealPath(), file);
         } catch (JacksonException e) {
             throw new CommandFailure(path + " is damaged: " + e.getOriginalMessage(), e);
@@ -54,7 +57,7 @@ public record Cluster(Path dir, ClusterFile file) {
         Path partial = dir.resolve(ClusterFile.NAME + ".new");
         Files.deleteIfExists(partial);
         SecretFiles.create(partial, JSON.writeValueAsString(file));
-        Files.move(partial, dir.resolve(ClusterFile.NAME), ATOMIC_MOVE);
+        DurableFiles.move(partial, dir.resolve(ClusterFile.NAME));
     }
 
     public Path genesisFile() {
@@ -104,6 +107,13 @@ public record Cluster(Path dir, ClusterFile file) {
         return gateways().stream().filter(entry -> entry.bank().equals(bank)).findFirst();
     }
 
+    /// The bank's writer, and then its spares.
+    public List<Entry> gatewaysOf(String bank) {
+        return Stream.concat(gateways().stream(), file.spares().stream())
+                .filter(entry -> entry.bank().equals(bank))
+                .toList();
+    }
+
     public List<String> hosts() {
         return processes().stream().map(Entry::host).distinct().toList();
     }
@@ -121,6 +131,16 @@ public record Cluster(Path dir, ClusterFile file) {
         String host = file.thisHost();
         if (host != null) return processesOn(host);
         throw new CommandFailure(dir + " is a layout for several hosts; 'meridian start-host' runs one host's part");
+    }
+
+    /// The processes of these names, which must all belong here.
+    public List<Entry> localProcesses(List<String> names) {
+        List<Entry> named = names.stream().distinct().map(this::process).toList();
+        for (Entry process : named) {
+            if (!localProcesses().contains(process))
+                throw new CommandFailure(process + " belongs on " + process.host());
+        }
+        return named;
     }
 
     /// One entry for each bank whose gateway this folder runs.

@@ -1,9 +1,13 @@
 package meridian.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+import static meridian.protocol.wire.MalformedException.require;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The contents of `cluster.json`. Paths are relative to the cluster's folder.
@@ -31,11 +35,33 @@ public record ClusterFile(
     static final String NAME = "cluster.json";
     public static final int VERSION = 1;
 
+    public ClusterFile {
+        requireText("genesis", genesis);
+        nodes = List.copyOf(requireNonNull(nodes, "'nodes' is missing"));
+        gateways = List.copyOf(requireNonNull(gateways, "'gateways' is missing"));
+        spares = List.copyOf(spares);
+        if (certificate != null) requireText("certificate", certificate);
+    }
+
+    private static void requireText(String field, @Nullable String text) {
+        require(text != null && text.indexOf(0) < 0, "'" + field + "' is missing or malformed");
+    }
+
     /// A node, or one bank's gateway.
     ///
     /// @param token for a gateway's API, or for a node's exports
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Entry(String name, String bank, String host, String data, String pidFile, String url, String token) {
+        public Entry {
+            requireText("name", name);
+            requireText("bank", bank);
+            requireText("host", host);
+            requireText("data", data);
+            requireText("pid_file", pidFile);
+            requireText("url", url);
+            requireText("token", token);
+        }
+
         /// What the process was created as. A node's role on the ledger may have changed since.
         public ProcessKind kind() {
             return ProcessKind.ofName(name);
@@ -56,6 +82,12 @@ public record ClusterFile(
     public ClusterFile withGateways(List<Entry> writers, List<Entry> following) {
         return new ClusterFile(
                 version, genesis, accounts, basePort, drill, certificate, thisHost, nodes, writers, following);
+    }
+
+    public ClusterFile withNode(Entry node) {
+        var more = Stream.concat(nodes.stream(), Stream.of(node)).toList();
+        return new ClusterFile(
+                version, genesis, accounts, basePort, drill, certificate, thisHost, more, gateways, spares);
     }
 
     public ClusterFile onHost(String host) {

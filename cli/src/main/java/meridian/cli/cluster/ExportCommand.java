@@ -5,9 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
-import meridian.cli.Progress;
+import meridian.cli.Download;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -50,11 +49,7 @@ public final class ExportCommand implements Subcommand {
         Entry node = cluster.node(name);
         try (var http = new ClusterHttp(cluster)) {
             HttpResponse<InputStream> answer = http.open(node, ClusterHttp.request(node, path(), TIMEOUT));
-            try (InputStream body = answer.body()) {
-                copy(body);
-            } catch (IOException e) {
-                throw new CommandFailure("the export is incomplete: " + name + " broke off: " + Causes.describe(e), e);
-            }
+            Download.print(answer.body(), "the export");
             answer.headers().firstValue("Meridian-Height").ifPresent(height -> Terminal.note("At height " + height));
         }
         return 0;
@@ -66,18 +61,5 @@ public final class ExportCommand implements Subcommand {
             return "/v1/exports/balances" + (from == null ? "" : "?min_height=" + from);
         }
         return "/v1/exports/transfers?" + (from == null ? "" : "from=" + from + "&") + (to == null ? "" : "to=" + to);
-    }
-
-    private static void copy(InputStream body) throws IOException {
-        var progress = new Progress();
-        var buffer = new byte[1 << 16];
-        long total = 0;
-        for (int length; (length = body.read(buffer)) >= 0; ) {
-            System.out.write(buffer, 0, length);
-            if (System.out.checkError()) throw new CommandFailure("the output could not be written");
-            total += length;
-            long megabytes = total / 1_000_000;
-            progress.report(() -> megabytes + " MB exported");
-        }
     }
 }

@@ -3,7 +3,6 @@ package meridian.cli.cluster;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.util.List;
-import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -25,11 +24,7 @@ public final class StartCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        List<Entry> wanted = names.stream().distinct().map(cluster::process).toList();
-        for (Entry process : wanted) {
-            if (cluster.localProcesses().contains(process)) continue;
-            throw new CommandFailure(process + " belongs on " + process.host());
-        }
+        List<Entry> wanted = cluster.localProcesses(names);
         var processes = new Processes(cluster);
         List<Entry> stopped =
                 wanted.stream().filter(entry -> processes.find(entry).isEmpty()).toList();

@@ -12,6 +12,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.roster.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @AutoService(Subcommand.class)
@@ -23,9 +24,14 @@ public final class BankCommand extends CommandGroup {
             description = "Replace a key while payments flow. If it is interrupted, run it again.")
     void rotateKey(
             @Mixin BankOption bank,
+            @Option(
+                            names = "--keep-old",
+                            description =
+                                    "Leave the old key in force, until a spare gateway in another folder has the new one.")
+                    boolean keepsOld,
             @Parameters(paramLabel = "KIND", description = "payment, gateway or governance") Change.KeyKind kind)
             throws IOException, InterruptedException {
-        new KeyRotation(bank.open()).rotate(kind);
+        new KeyRotation(bank.open()).rotate(kind, keepsOld);
     }
 
     @Command(
@@ -42,16 +48,18 @@ public final class BankCommand extends CommandGroup {
             description = "Replace a node's identity key, and restart the node if it is running.")
     void rotateNodeKey(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        new KeyRotation(OwnBank.owning(dir.open(), node)).rotateIdentity(node);
+        new NodeChanges(dir.open(), node).rotateIdentity();
     }
 
-    @Command(description = "Change the address at which the others reach a node.")
+    @Command(
+            description =
+                    "Change the address at which the others reach a node, and restart it there if its port changes.")
     void move(
             @Mixin ClusterOption dir,
             @Parameters(paramLabel = "NODE") String node,
             @Parameters(paramLabel = "HOST:PORT") String address)
             throws IOException, InterruptedException {
-        OwnBank.owning(dir.open(), node).enact(new Change.MoveNode(node, Address.parse(address)));
+        new NodeChanges(dir.open(), node).move(Address.parse(address));
     }
 
     @Command(name = "hand-over", description = "Rest a node for maintenance, and wait until a standby has its seat.")

@@ -52,6 +52,11 @@ record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         return cluster.gatewayOf(name).orElseThrow();
     }
 
+    /// The writer, and then its spares.
+    List<Entry> gateways() {
+        return cluster.gatewaysOf(name);
+    }
+
     List<Entry> nodes() {
         return cluster.nodes().stream().filter(node -> node.bank().equals(name)).toList();
     }

@@ -21,9 +21,10 @@ import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.replica.membership.MembershipState;
+import meridian.transport.process.SettingsFile;
 
 /// The ledger's membership as the nodes in this folder have executed it. A bank believes its own nodes.
-final class OwnNodes implements AutoCloseable {
+public final class OwnNodes implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -46,6 +47,16 @@ final class OwnNodes implements AutoCloseable {
         try (var nodes = new OwnNodes(cluster)) {
             return nodes.newest().state();
         }
+    }
+
+    /// The roster as it is now, or as the folder's files have it where no node answers.
+    public static Roster bestKnownRoster(Cluster cluster) throws IOException {
+        try (var nodes = new OwnNodes(cluster)) {
+            Optional<Reading> reading = nodes.tryNewest();
+            if (reading.isPresent()) return reading.get().state().roster();
+        }
+        return SettingsFile.readRosterBeside(cluster.genesisFile(), cluster.genesis())
+                .roster();
     }
 
     static RosterFile rosterOf(Cluster cluster) throws IOException {

@@ -127,7 +127,7 @@ final class Rehearsal {
         require(
                 own == null || own.equals(certificate.statement()),
                 report.bank() + " holds a certificate of another branch at height " + height
-                        + ": agree on one branch, and leave out the reports of the other");
+                        + ": agree on one branch, and have the banks on the other report with --abandon-branch");
     }
 
     /// Missing only where the node has dropped or skipped that block.

@@ -5,23 +5,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
+import meridian.cli.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.cli.cluster.ClusterOption;
 import meridian.cli.cluster.Startup;
 import meridian.cli.consortium.RestartFiles.PlanFile;
 import meridian.protocol.committee.Member;
-import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
@@ -53,7 +49,11 @@ public final class RestartCommand extends CommandGroup {
                     "Step 1, every bank: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
     void report(
             @Mixin Party party,
-            @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out)
+            @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
+            @Option(
+                            names = "--abandon-branch",
+                            description = "After a fork: set the bank's data aside, and report that it holds nothing.")
+                    boolean abandons)
             throws IOException, InterruptedException {
         Cluster cluster = party.dir.open();
         List<OwnBank> banks = party.banks();
@@ -61,6 +61,7 @@ public final class RestartCommand extends CommandGroup {
         Files.createDirectories(out);
         Withdrawal.holdGateways(cluster, banks);
         for (OwnBank bank : banks) {
+            if (abandons) Withdrawal.abandonBranch(bank);
             PublicFiles.publish(
                     out.resolve(bank.name() + ".report.json"),
                     Json.toBytes(party.files().toJson(Withdrawal.report(bank))));
@@ -141,7 +142,7 @@ public final class RestartCommand extends CommandGroup {
                 plan.banks().certificate().statement().height(),
                 plan.banks().roster(),
                 handovers);
-        PublicFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
+        DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
         try (var node = party.stopBestNode().orElse(null)) {
             if (node != null) install(node, plan, reports, handovers);
         }
@@ -200,66 +201,12 @@ public final class RestartCommand extends CommandGroup {
         if (Files.exists(promise) && !PublicFiles.read(promise, Hash::of).equals(order.hash())) {
             throw new CommandFailure(bank.name() + " has already signed another restart of epoch " + order.epoch());
         }
-        PublicFiles.replace(promise, order.hash().encoded());
+        DurableFiles.replace(promise, order.hash().encoded());
         return bank.approve(order);
     }
 
     private static String summary(Plan plan) {
         return "The ledger goes on after height " + plan.last().height() + " with "
                 + plan.members().stream().map(Member::name).collect(Collectors.joining(", "));
-    }
-
-    /// The banks for which a step is taken.
-    static final class Party {
-        @Mixin
-        ClusterOption dir = new ClusterOption();
-
-        @Option(
-                names = "--bank",
-                paramLabel = "BANK",
-                description = "Default: every bank whose keys are in the folder.")
-        List<String> names = List.of();
-
-        @Option(
-                names = "--node",
-                paramLabel = "NODE",
-                description = "The node to replay on (default: one of the bank that reported the highest certificate).")
-        @Nullable
-        String node;
-
-        List<OwnBank> banks() throws IOException {
-            Cluster cluster = dir.open();
-            var banks = new ArrayList<OwnBank>();
-            for (String name : names.isEmpty()
-                    ? cluster.gateways().stream().map(Entry::bank).toList()
-                    : names) banks.add(OwnBank.of(cluster, name));
-            return banks;
-        }
-
-        EpochChain founding() throws IOException {
-            return EpochChain.of(dir.open().genesis(), Ed25519.SCHEME);
-        }
-
-        RestartFiles files() throws IOException {
-            return new RestartFiles(dir.open().genesis().hash());
-        }
-
-        /// A node that holds the ledger. Nodes go on fetching blocks from each other during the ceremony.
-        Optional<StoppedNode> stopBestNode() throws IOException, InterruptedException {
-            Cluster cluster = dir.open();
-            if (node != null) return Optional.of(new StoppedNode(cluster, cluster.node(node)));
-            var furthestFirst = banks().stream()
-                    .sorted(Comparator.comparingLong(bank -> Withdrawal.hasReported(bank)
-                            ? -Withdrawal.reportOf(bank).report().certifiedHeight()
-                            : 0))
-                    .flatMap(bank -> bank.nodes().stream())
-                    .toList();
-            for (Entry candidate : furthestFirst) {
-                var stopped = new StoppedNode(cluster, candidate);
-                if (stopped.newestCertificate() != null) return Optional.of(stopped);
-                stopped.close();
-            }
-            return Optional.empty();
-        }
     }
 }

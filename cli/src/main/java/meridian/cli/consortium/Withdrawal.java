@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import meridian.cli.CommandFailure;
+import meridian.cli.DurableFiles;
 import meridian.cli.PublicFiles;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
@@ -37,7 +40,7 @@ final class Withdrawal {
 
     /// Notes the height that each gateway has seen certified, stops them, and keeps them from starting.
     static void holdGateways(Cluster cluster, List<OwnBank> banks) throws IOException, InterruptedException {
-        PublicFiles.replace(cluster.dir().resolve(RosterFile.RESTART_PENDING), new byte[0]);
+        DurableFiles.replace(cluster.dir().resolve(RosterFile.RESTART_PENDING), new byte[0]);
         try (var http = new ClusterHttp(cluster)) {
             for (OwnBank bank : banks) {
                 var status = http.probe(bank.gateway(), "/v1/status", TIMEOUT)
@@ -45,7 +48,7 @@ final class Withdrawal {
                         .filter(answer -> answer.statusCode() == 200);
                 if (status.isEmpty()) continue;
                 long height = Json.integer(Json.parse(status.get().body()), "height");
-                PublicFiles.replace(
+                DurableFiles.replace(
                         bank.folder().resolve(SEEN), new Writer().u64(height).toBytes());
             }
         }
@@ -73,6 +76,27 @@ final class Withdrawal {
         }
     }
 
+    /// After a fork: gives up the branch that the bank's nodes and gateways are on, so that its next report holds
+    /// nothing. Their data is set aside, as the record of what was certified there. They stay stopped, or
+    /// they could fetch that branch again.
+    static void abandonBranch(OwnBank bank) throws IOException, InterruptedException {
+        // The old voting keys must be destroyed, and not set aside with the rest.
+        report(bank);
+        Cluster cluster = bank.cluster();
+        new Processes(cluster).stop(bank.nodes());
+        String suffix = ".abandoned-" + Instant.now().getEpochSecond();
+        for (Entry node : bank.nodes()) setAside(cluster.dataOf(node), suffix);
+        for (Entry gateway : bank.gateways()) setAside(cluster.dataOf(gateway).resolve(bank.name()), suffix);
+        forget(bank);
+    }
+
+    private static void setAside(Path data, String suffix) throws IOException {
+        if (!Files.exists(data)) return;
+        Path aside = data.resolveSibling(data.getFileName() + suffix);
+        DurableFiles.move(data, aside);
+        Terminal.note("The abandoned branch is kept in " + aside);
+    }
+
     static boolean hasReported(OwnBank bank) {
         return Files.exists(bank.folder().resolve(REPORT));
     }
@@ -89,11 +113,13 @@ final class Withdrawal {
     }
 
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {
-        for (OwnBank bank : banks) {
-            for (String file : List.of(SEEN, SALVAGED, REPORT))
-                Files.deleteIfExists(bank.folder().resolve(file));
-        }
+        for (OwnBank bank : banks) forget(bank);
         Files.deleteIfExists(cluster.dir().resolve(RosterFile.RESTART_PENDING));
+    }
+
+    private static void forget(OwnBank bank) throws IOException {
+        for (String file : List.of(SEEN, SALVAGED, REPORT))
+            Files.deleteIfExists(bank.folder().resolve(file));
     }
 
     /// The tail lives in the signing record, which goes with the old key.
@@ -115,7 +141,7 @@ final class Withdrawal {
 
     private static Report.Signed keep(OwnBank bank, Path file, Report report) throws IOException {
         var signed = new Report.Signed(report, bank.approve(report).signature());
-        PublicFiles.replace(file, signed.encoded());
+        DurableFiles.replace(file, signed.encoded());
         return signed;
     }
 

@@ -10,6 +10,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
 
 /// Reads the ids, accounts and amounts in the cells of one ledger's files. Each method throws
 /// `IllegalArgumentException` with the reason why the text will not do.
@@ -31,7 +32,11 @@ public final class Spellings {
     }
 
     public static Spellings of(Genesis genesis) {
-        List<String> banks = genesis.roster().banks().stream().map(Bank::name).toList();
+        return of(genesis, genesis.roster());
+    }
+
+    public static Spellings of(Genesis genesis, Roster roster) {
+        List<String> banks = roster.banks().stream().map(Bank::name).toList();
         return new Spellings(genesis.currency(), genesis.decimals(), banks);
     }
 

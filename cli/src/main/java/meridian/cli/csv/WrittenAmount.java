@@ -3,6 +3,7 @@ package meridian.cli.csv;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import meridian.gateway.csv.Cells;
 import org.jspecify.annotations.Nullable;
 
 /// Turns an amount as a spreadsheet shows it, such as `1.250,00` or `EUR 1,250.00`, into a plain decimal string.

@@ -1,3 +1,2 @@
-/// CSV in and out. Every file that a command reads goes through [meridian.cli.csv.CsvInput], which takes a table as
-/// people and spreadsheets save it, and names the row and the cause where it would have to guess.
+/// What the cells of a command's CSV files mean, and CSV output that is safe to open in a spreadsheet.
 package meridian.cli.csv;

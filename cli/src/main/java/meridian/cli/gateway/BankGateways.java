@@ -1,11 +1,5 @@
 package meridian.cli.gateway;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.DurableFiles;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.crypto.Hash;
@@ -97,9 +92,7 @@ record BankGateways(Cluster cluster, String bank) {
     }
 
     private List<Entry> all() {
-        return Stream.concat(Stream.of(writer()), cluster.file().spares().stream())
-                .filter(entry -> entry.bank().equals(bank))
-                .toList();
+        return cluster.gatewaysOf(writer().bank());
     }
 
     private boolean isLocal(Entry gateway) {
@@ -135,9 +128,7 @@ record BankGateways(Cluster cluster, String bank) {
     }
 
     private void save(Entry gateway, ObjectNode settings) throws IOException {
-        Path draft = cluster.folderOf(gateway).resolve(Cluster.SETTINGS + ".new");
-        Files.write(draft, Json.toBytes(settings), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        Files.move(draft, cluster.settingsOf(gateway), ATOMIC_MOVE);
+        DurableFiles.replace(cluster.settingsOf(gateway), Json.toBytes(settings));
     }
 
     private void save(List<Entry> writers, List<Entry> spares) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -89,23 +90,15 @@ public final class BankFolder {
             throw new CommandFailure(cluster.dir() + " already holds " + plan.name());
         var files = new ProcessFiles(cluster.dir());
         NodeDescription node = files.createNode(plan);
-        ClusterFile old = cluster.file();
-        var nodes = new ArrayList<>(old.nodes());
-        nodes.add(files.writeNode(
-                node.name(), bank, node.address(), loopback(node.address().port() + 1, old.thisHost())));
-        var file = new ClusterFile(
-                old.version(),
-                old.genesis(),
-                old.accounts(),
-                old.basePort(),
-                old.drill(),
-                old.certificate(),
-                old.thisHost(),
-                nodes,
-                old.gateways(),
-                old.spares());
-        new Cluster(cluster.dir(), file).save();
+        var http = loopback(node.address().port() + 1, cluster.file().thisHost());
+        Entry entry = files.writeNode(node.name(), bank, node.address(), http);
+        new Cluster(cluster.dir(), cluster.file().withNode(entry)).save();
         return node;
+    }
+
+    /// Where a node that others reach at this address listens.
+    public static Address listening(Address advertised) {
+        return ProcessFiles.listening(advertised);
     }
 
     static Genesis writeGenesis(Path dir, Opening opening, Parameters parameters, List<SignedDescription> founders)
@@ -144,13 +137,13 @@ public final class BankFolder {
                     + " with these keys; export it after the admission took effect");
         }
         install(dir, genesis, balances);
-        PublicFiles.replace(dir.resolve(RosterFile.NAME), roster.toJson());
+        DurableFiles.replace(dir.resolve(RosterFile.NAME), roster.toJson());
         writeProcesses(genesis, gatewayPort);
     }
 
     private static void install(Path dir, Genesis genesis, OpeningBalances balances) throws IOException {
-        PublicFiles.replace(dir.resolve(ProcessFiles.OPENING_BALANCES), balances.toBytes());
-        PublicFiles.replace(dir.resolve(ProcessFiles.GENESIS), genesis.toJson());
+        DurableFiles.replace(dir.resolve(ProcessFiles.OPENING_BALANCES), balances.toBytes());
+        DurableFiles.replace(dir.resolve(ProcessFiles.GENESIS), genesis.toJson());
     }
 
     private void writeProcesses(Genesis genesis, int gatewayPort) throws IOException {

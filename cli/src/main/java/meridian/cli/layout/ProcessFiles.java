@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.cli.DurableFiles;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.GatewaySettings;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ProcessFiles {
     static final String GENESIS = "genesis.json";
     static final String OPENING_BALANCES = "opening.balances";
-    static final String BANKS = "banks";
+    static final String BANKS = Cluster.BANKS;
     static final Path UP = Path.of("..");
 
     private static final String IDENTITY_KEY = "identity.key";

@@ -16,8 +16,10 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.consortium.OwnNodes;
 import meridian.cli.csv.CsvOutput;
 import meridian.cli.csv.Spellings;
+import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,8 +60,9 @@ public final class SubmitCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        TransferXml xml = TransferXml.isXml(file) ? TransferXml.read(file, cluster) : null;
-        List<Line> lines = xml != null ? xml.lines() : TransferCsv.read(file, Spellings.of(cluster.genesis()));
+        Roster roster = OwnNodes.bestKnownRoster(cluster);
+        TransferXml xml = TransferXml.isXml(file) ? TransferXml.read(file, cluster, roster) : null;
+        List<Line> lines = xml != null ? xml.lines() : TransferCsv.read(file, Spellings.of(cluster.genesis(), roster));
         if (reportFile != null) {
             if (xml == null || dryRun) throw new CommandFailure("--report needs a pacs.008 file, and no --dry-run");
             OutputFiles.requireWritable(reportFile);

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import meridian.cli.csv.CsvInput;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.CsvInput;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the CSV that `submit` takes. It reads the whole file first, so that a malformed one pays nothing.

@@ -23,7 +23,6 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.Spelling;
 import meridian.protocol.roster.Roster;
-import meridian.transport.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
 
 /// A file of pacs.008 messages, read as a gateway would read it.
@@ -42,10 +41,8 @@ record TransferXml(List<Payment> payments, Spelling spelling) {
         }
     }
 
-    static TransferXml read(Path file, Cluster cluster) throws IOException {
+    static TransferXml read(Path file, Cluster cluster, Roster roster) throws IOException {
         Genesis genesis = cluster.genesis();
-        Roster roster =
-                SettingsFile.readRosterBeside(cluster.genesisFile(), genesis).roster();
         var directory = Directory.read(cluster.genesisFile().resolveSibling(Directory.NAME), roster);
         var translator = new Translator(directory, genesis.currency(), genesis.decimals());
         try (InputStream in = Files.newInputStream(file)) {

@@ -12,7 +12,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import meridian.cli.CommandFailure;
+import meridian.gateway.csv.CsvInput;
+import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -72,7 +73,7 @@ class CsvInputTest {
 
     private static void assertRefused(byte[] file, String expected) {
         String message = String.valueOf(
-                assertThrows(CommandFailure.class, () -> read(file)).getMessage());
+                assertThrows(MalformedException.class, () -> read(file)).getMessage());
         assertTrue(message.contains(expected), message);
     }
 

@@ -8,8 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import meridian.cli.CommandFailure;
 import meridian.cli.csv.Spellings;
+import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +32,7 @@ class OpeningTest {
         B01-281474976710656,1                  | row 2: account
         """)
     void impossibleBalancesNameTheirRow(String rows, String expected, @TempDir Path dir) {
-        var failure = assertThrows(CommandFailure.class, () -> read(dir, rows));
+        var failure = assertThrows(MalformedException.class, () -> read(dir, rows));
         assertTrue(String.valueOf(failure.getMessage()).contains(expected), failure.getMessage());
     }
 

@@ -56,7 +56,8 @@ final class IsoRoutes {
         List<Message> messages =
                 Pacs008.read(new ByteArrayInputStream(call.request().body()), Orders.MAX_ELEMENTS);
         var genesis = call.gateway().genesis();
-        var translator = new Translator(call.tenant().directory().current(), genesis.currency(), genesis.decimals());
+        var translator = new Translator(
+                call.tenant().directory().under(call.gateway().roster()), genesis.currency(), genesis.decimals());
         List<Payment> payments = translator.translate(messages);
         for (Payment payment : payments) {
             if (payment.payerBank() >= 0

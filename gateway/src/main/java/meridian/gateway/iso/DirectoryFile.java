@@ -1,26 +1,37 @@
 package meridian.gateway.iso;
 
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.protocol.roster.Roster;
 
 /// The [Directory] that a process uses. It is read again only on request: a file that was caught half written could
 /// name `B07-12` where `B07-123` is meant.
 public final class DirectoryFile {
-    private final Path file;
-    private volatile Directory current;
+    private static final System.Logger LOG = System.getLogger(DirectoryFile.class.getName());
 
-    public DirectoryFile(Path file, Roster roster) {
+    private final Path file;
+    private final AtomicReference<Directory> current;
+
+    /// A process starts from a roster that may be older than the file, so a bank that it lacks is no mistake yet.
+    public DirectoryFile(Path file, Roster atStart) {
         this.file = file;
-        this.current = Directory.read(file, roster);
+        var unknown = new TreeSet<String>();
+        current = new AtomicReference<>(new Directory(DirectoryRows.read(file, atStart, unknown::add), atStart));
+        if (!unknown.isEmpty()) {
+            LOG.log(Level.WARNING, file + " names " + unknown + "; those rows count once the ledger lists that bank");
+        }
     }
 
-    public Directory current() {
-        return current;
+    public Directory under(Roster roster) {
+        return current.updateAndGet(directory -> directory.under(roster));
     }
 
     /// If it throws, the earlier table stays in use.
     public synchronized Directory reload(Roster roster) {
-        current = Directory.read(file, roster);
-        return current;
+        Directory read = Directory.read(file, roster);
+        current.set(read);
+        return read;
     }
 }

@@ -228,7 +228,7 @@ paths:
       description: A file with a mistake gets 409, and the earlier table stays in use.
       responses:
         "200":
-          description: How many identifiers are now known.
+          description: How many identifiers the file gives.
           content: { application/json: { schema: { type: object, properties: { identifiers: { type: integer } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/keys/reload:

@@ -61,7 +61,8 @@ public final class Reports {
                 require(
                         known == null || known.equals(block),
                         source.get(block.height()) + " and " + report.bank() + " hold different blocks at height "
-                                + block.height() + ": agree on one branch, and leave out the reports of the other");
+                                + block.height()
+                                + ": agree on one branch, and have the banks on the other report with --abandon-branch");
             }
         }
         Hash parent = base.block();

@@ -12,10 +12,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import meridian.cli.CommandFailure;
-import meridian.cli.csv.CsvInput;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.GatewaySettings;
+import meridian.gateway.csv.CsvInput;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.OperationForm;
 import meridian.gateway.json.Orders;
@@ -151,7 +150,7 @@ class TextFuzzTest {
                 "\uFEFF\"ID\";From;To;Amount\r\n" + ID + ";B01-1;\"B02-2\";\"1250,00\"\r\n\r\n");
         Fuzzer.text(
                 samples,
-                CommandFailure.class,
+                MalformedException.class,
                 input -> CsvInput.read(
                         "sample", new ByteArrayInputStream(input), List.of("id", "from", "to", "amount"), row -> {
                             row.get("id", Spellings::id);

@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import meridian.cli.csv.CsvInput;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.CsvInput;
 import meridian.protocol.operation.AccountId;
 
 /// Transfers from a CSV file with the columns `at_ms,id,from,to,amount`.

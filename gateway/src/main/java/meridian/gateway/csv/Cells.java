@@ -1,14 +1,14 @@
-package meridian.cli.csv;
+package meridian.gateway.csv;
 
 /// The text of a cell.
-final class Cells {
+public final class Cells {
     private static final char BYTE_ORDER_MARK = '\uFEFF';
     private static final int MAX_QUOTED_CHARS = 60;
 
     private Cells() {}
 
     /// Drops what cannot be seen at either end: spaces of any kind, and the mark that starts a file from Excel.
-    static String trim(String cell) {
+    public static String trim(String cell) {
         int start = 0;
         int end = cell.length();
         while (start < end && isBlank(cell.charAt(start))) start++;

@@ -1,4 +1,4 @@
-package meridian.cli.csv;
+package meridian.gateway.csv;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

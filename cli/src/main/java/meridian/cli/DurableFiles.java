@@ -1,8 +1,12 @@
-package meridian.cli.layout;
+package meridian.cli;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,12 +16,24 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import meridian.transport.process.SecretFiles;
 
-/// Files without which a node cannot start again after a power cut.
+/// Writes that survive a power cut once they return.
 public final class DurableFiles {
     private DurableFiles() {}
 
-    static void write(Path file, byte[] content) throws IOException {
+    public static void write(Path file, byte[] content) throws IOException {
         Files.write(file, content, CREATE_NEW, WRITE, SYNC);
+    }
+
+    /// In one step: a reader or a crash sees the old content or the new.
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path partial = file.resolveSibling(file.getFileName() + ".new");
+        Files.write(partial, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        move(partial, file);
+    }
+
+    public static void move(Path from, Path to) throws IOException {
+        Files.move(from, to, ATOMIC_MOVE);
+        sync(requireNonNull(to.toAbsolutePath().getParent()));
     }
 
     /// Copies a file or a whole folder, for its owner alone.

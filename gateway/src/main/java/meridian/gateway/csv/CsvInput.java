@@ -1,4 +1,4 @@
-package meridian.cli.csv;
+package meridian.gateway.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,8 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import meridian.cli.Causes;
-import meridian.cli.CommandFailure;
+import meridian.protocol.wire.MalformedException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -24,7 +23,7 @@ import org.apache.commons.csv.CSVRecord;
 ///
 /// The separator may be a comma, semicolon, tab or bar. Letter case and order of the columns, further columns, a title
 /// above the header, empty rows and spaces around cells make no difference. Anything else that is out of place ends
-/// the reading with a [CommandFailure] that names the row. Rows are numbered as a spreadsheet shows them.
+/// the reading with a [MalformedException] that names the row. Rows are numbered as a spreadsheet shows them.
 public final class CsvInput {
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
 
@@ -41,7 +40,7 @@ public final class CsvInput {
     ///
     /// @param columns the names that the header must have, in lower case
     public static void read(Path file, List<String> columns, Consumer<Row> rows) throws IOException {
-        if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
+        if (Files.isDirectory(file)) throw new MalformedException(file + " is a folder, not a file");
         try (InputStream bytes = Files.newInputStream(file)) {
             read(file.toString(), bytes, columns, rows);
         }
@@ -68,8 +67,8 @@ public final class CsvInput {
                 nearMiss = ", row " + rowNumber + ": the header lacks the column " + String.join(" and ", missing);
             }
         }
-        if (rowNumber == 0) throw new CommandFailure(name + " is empty");
-        throw new CommandFailure(name
+        if (rowNumber == 0) throw new MalformedException(name + " is empty");
+        throw new MalformedException(name
                 + (nearMiss != null
                         ? nearMiss
                         : " has no header with the columns " + String.join(", ", columns)
@@ -126,8 +125,8 @@ public final class CsvInput {
         return true;
     }
 
-    private CommandFailure failure(String cause) {
-        return new CommandFailure(name + ", row " + rowNumber + ": " + cause);
+    private MalformedException failure(String cause) {
+        return new MalformedException(name + ", row " + rowNumber + ": " + cause);
     }
 
     /// A row of data. It is valid only during the call that it is passed to.
@@ -155,7 +154,7 @@ public final class CsvInput {
             try {
                 return parser.apply(text);
             } catch (IllegalArgumentException e) {
-                throw failure(column + " " + Cells.quote(text) + ": " + Causes.describe(e));
+                throw failure(column + " " + Cells.quote(text) + ": " + e.getMessage());
             }
         }
 
@@ -164,7 +163,7 @@ public final class CsvInput {
         }
 
         /// A failure that names this row.
-        public CommandFailure failure(String cause) {
+        public MalformedException failure(String cause) {
             return CsvInput.this.failure(cause);
         }
     }

@@ -1,0 +1,42 @@
+package meridian.cli.consortium;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import meridian.cli.DurableFiles;
+import meridian.protocol.crypto.Signer;
+import meridian.transport.process.KeyFile;
+
+/// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
+/// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
+record ChangingKey(Path file) {
+    Signer next() {
+        Path next = sibling(".next");
+        return Files.exists(next) ? KeyFile.read(next) : KeyFile.create(next);
+    }
+
+    void adopt() throws IOException {
+        DurableFiles.move(sibling(".next"), file);
+    }
+
+    /// Keeps the old key until [#confirm] or [#undo].
+    void adoptOnTrial() throws IOException {
+        DurableFiles.move(file, sibling(".old"));
+        adopt();
+    }
+
+    void confirm() throws IOException {
+        Files.delete(sibling(".old"));
+    }
+
+    /// Does nothing unless a key is on trial.
+    void undo() throws IOException {
+        if (!Files.exists(sibling(".old"))) return;
+        if (Files.exists(file)) DurableFiles.move(file, sibling(".next"));
+        DurableFiles.move(sibling(".old"), file);
+    }
+
+    private Path sibling(String suffix) {
+        return file.resolveSibling(file.getFileName() + suffix);
+    }
+}

@@ -1,0 +1,78 @@
+"""Open-loop load through each bank's own gateway, sent as docs/api.md tells a bank to, with its own books."""
+import http.client
+import json
+import random
+import threading
+import time
+import uuid
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+from banks import ACCOUNTS
+
+TICK_S = 0.1
+GIVE_UP_S = 120
+
+
+class Payers:
+    def __init__(self, banks, payees, rate):
+        self.per_array = round(rate * TICK_S / len(banks))
+        self.banks, self.payees = list(banks), list(payees)
+        self.counts, self.moved_cents = Counter(), Counter()
+        self.longest_wait_s = 0
+        self.lock, self.stopping = threading.Lock(), threading.Event()
+        self.senders = ThreadPoolExecutor(1024)
+        self.began = time.monotonic()
+        self.clock = threading.Thread(target=self.offer, daemon=True)
+        self.clock.start()
+
+    def stop(self):
+        """Returns the seconds for which load was offered, once all of it is answered."""
+        self.stopping.set()
+        self.clock.join()
+        seconds = time.monotonic() - self.began
+        self.senders.shutdown()
+        return seconds
+
+    def offer(self):
+        due = self.began
+        while not self.stopping.wait(max(0, due - time.monotonic())):
+            for bank in list(self.banks):
+                self.counts["offered"] += self.per_array
+                self.senders.submit(self.settle, bank, self.array(bank), due)
+            due += TICK_S
+
+    def array(self, bank):
+        prefix, payee = str(uuid.uuid4())[:-8], random.choice(self.payees).name
+        accounts = random.choices(range(1, ACCOUNTS + 1), k=2 * self.per_array)
+        return [{"id": f"{prefix}{i:08x}", "from": f"{bank.name}-{accounts[2 * i]}",
+                 "to": f"{payee}-{accounts[2 * i + 1]}", "amount": f"0.{1 + i % 99:02}"} for i in range(self.per_array)]
+
+    def settle(self, bank, transfers, due):
+        """Whatever has no certified outcome goes again, with the same ids, to the gateway that now writes."""
+        while transfers and time.monotonic() - due < GIVE_UP_S:
+            statuses = self.post(bank.gateway(), transfers)
+            with self.lock:
+                self.counts.update(statuses)
+                self.longest_wait_s = max(self.longest_wait_s, time.monotonic() - due)
+                for transfer, status in zip(transfers, statuses, strict=True):
+                    if status == "applied":
+                        cents = int(transfer["amount"][2:])
+                        self.moved_cents[transfer["from"]] -= cents
+                        self.moved_cents[transfer["to"]] += cents
+            transfers = [t for t, status in zip(transfers, statuses) if status in ("pending", "refused", "unanswered")]
+            if transfers:
+                time.sleep(0.5)
+
+    @staticmethod
+    def post(gateway, transfers):
+        connection = http.client.HTTPConnection(urlsplit(gateway["url"]).netloc, timeout=30)
+        try:
+            connection.request("POST", "/v1/transfers", json.dumps(transfers), {"Authorization": "Bearer " + gateway["token"]})
+            reply = connection.getresponse()
+            return [outcome["status"] for outcome in json.load(reply)] if reply.status == 200 else ["refused"] * len(transfers)
+        except (OSError, http.client.HTTPException):
+            return ["unanswered"] * len(transfers)
+        finally:
+            connection.close()
