@@ -12,7 +12,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.testkit.chaos.check.Verdict;
-import meridian.testkit.chaos.fault.Nemesis.Episode;
+import meridian.testkit.chaos.fault.Episode;
 import meridian.testkit.chaos.history.RecordFolder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -7,11 +7,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.csv.Spellings;
+import meridian.testkit.chaos.fault.Episode;
 import meridian.testkit.chaos.fault.Lookout;
 import meridian.testkit.chaos.fault.Nemesis;
 import meridian.testkit.chaos.history.Event;
@@ -27,7 +30,7 @@ import meridian.testkit.load.traffic.AccountDirectory;
 /// Records one run on a running cluster. It judges nothing.
 ///
 /// @param episodes none if the faults come from outside
-record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Nemesis.Episode> episodes) {
+record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> episodes) {
     private static final Duration SETTLING = Duration.ofSeconds(90);
     private static final Duration PROGRESS = Duration.ofSeconds(10);
 
@@ -56,13 +59,15 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Nemesis.Ep
     private void drive(ClusterHttp http, Plan plan, Recorder recorder, int rate, Duration length)
             throws IOException, InterruptedException {
         var lookout = new Lookout(cluster, http, recorder);
+        var writers = new ConcurrentHashMap<String, Entry>();
+        cluster.gateways().forEach(gateway -> writers.put(gateway.bank(), gateway));
         try (var crew = new Crew()) {
-            Traffic.start(cluster, http, plan, recorder, rate, crew);
+            Traffic.start(cluster.genesis(), writers::get, http, plan, recorder, rate, crew);
             lookout.start(crew);
             recorder.note("recording " + rate + " transfers a second from " + Instant.now());
             long untilMicros = length.toNanos() / 1000;
             if (episodes.isEmpty()) watch(lookout, recorder, untilMicros);
-            else inject(new Nemesis(cluster, plan.header().banks(), lookout, recorder), recorder, untilMicros);
+            else inject(new Nemesis(cluster, plan.header().banks(), writers, lookout, recorder), recorder, untilMicros);
             recorder.add(Event.End::new);
             recorder.note("settling the last calls");
             recorder.expect(Promise.RECOVERS, "the callers", Crew.FINISHED, crew.finish(SETTLING));

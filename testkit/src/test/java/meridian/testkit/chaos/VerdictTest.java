@@ -138,6 +138,16 @@ class VerdictTest {
     }
 
     @Test
+    void aReadMayTrailTheOtherGatewaysOnlyDuringATakeover() throws IOException {
+        run.events.add(new Event.Takeover(24 * SECOND, 21 * SECOND, 0));
+        run.readBalance(23, 19, 0);
+        assertBreaks();
+
+        run.readBalance(25, 19, 0);
+        assertBreaks(Promise.READS_ADVANCE);
+    }
+
+    @Test
     void aWrongBalanceIsFound() throws IOException {
         run.readBalance(23, 20, 1);
         assertBreaks(Promise.READS_TRUE);
@@ -294,7 +304,8 @@ class VerdictTest {
     void anAnswerOtherThanTheKnownOneIsFound() throws IOException {
         run.events.add(new Event.Expectation(SECOND, Promise.RULES_KEPT, "post_hold", "unknown_hold", "applied"));
         run.events.add(new Event.Expectation(SECOND, Promise.RECOVERS, "core-2", "running", "ended"));
-        assertBreaks(Promise.RULES_KEPT, Promise.RECOVERS);
+        run.events.add(new Event.Expectation(SECOND, Promise.GOVERNED, "enact", "1", "0"));
+        assertBreaks(Promise.RULES_KEPT, Promise.GOVERNED, Promise.RECOVERS);
     }
 
     private void assertBreaks(Promise... promises) throws IOException {

@@ -33,13 +33,15 @@ final class Answers {
     }
 
     private final Plan plan;
+    private final Sent sent;
     private final Replay ledger;
     private final Findings findings;
     private final Heights ofAll = new Heights();
     private final List<Heights> ofBank;
 
-    Answers(Plan plan, Replay ledger, Findings findings) {
+    Answers(Plan plan, Sent sent, Replay ledger, Findings findings) {
         this.plan = plan;
+        this.sent = sent;
         this.ledger = ledger;
         this.findings = findings;
         ofBank = Stream.generate(Heights::new).limit(plan.accounts().banks()).toList();
@@ -133,7 +135,9 @@ final class Answers {
     }
 
     private void checkHeight(Event read, int bank, long sentMicros, long minHeight, long height) {
-        long floor = Math.max(minHeight, ofBank.get(bank).before(sentMicros));
+        long heard =
+                sent.usedTwoGateways(bank, sentMicros) ? 0 : ofBank.get(bank).before(sentMicros);
+        long floor = Math.max(minHeight, heard);
         findings.require(
                 READS_ADVANCE,
                 height >= floor,

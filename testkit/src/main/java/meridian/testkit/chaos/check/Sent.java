@@ -16,6 +16,7 @@ final class Sent {
     private final List<BitSet> refusedLast;
     private final List<BitSet> timedOut;
     private final List<Event.BalanceRead> reads = new ArrayList<>();
+    private final List<Event.Takeover> takeovers = new ArrayList<>();
 
     Sent(int banks) {
         transfers = bitSets(banks);
@@ -26,6 +27,7 @@ final class Sent {
 
     void accept(Event event) {
         if (event instanceof Event.BalanceRead read) reads.add(read);
+        if (event instanceof Event.Takeover takeover) takeovers.add(takeover);
         if (!(event instanceof Event.Write write)) return;
         int bank = write.bank();
         for (Span span : write.answers()) {
@@ -54,6 +56,12 @@ final class Sent {
         var refused = (BitSet) refusedLast.get(bank).clone();
         refused.andNot(timedOut.get(bank));
         return refused;
+    }
+
+    boolean usedTwoGateways(int bank, long micros) {
+        return takeovers.stream()
+                .anyMatch(period ->
+                        period.bank() == bank && period.fromMicros() <= micros && micros <= period.atMicros());
     }
 
     List<Event.BalanceRead> reads() {

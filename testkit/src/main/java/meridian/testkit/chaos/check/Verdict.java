@@ -42,7 +42,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         ledger.finish(folder.balances(RecordFolder.CLOSING, spellings));
         statements.check(findings);
 
-        var answers = new Answers(plan, ledger, findings);
+        var answers = new Answers(plan, sent, ledger, findings);
         folder.readEvents(event -> {
             answers.accept(event);
             service.accept(event);

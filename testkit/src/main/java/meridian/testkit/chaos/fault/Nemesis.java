@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -20,22 +21,12 @@ import meridian.testkit.chaos.history.Recorder;
 public final class Nemesis {
     private static final int FLURRY_STEPS = 60;
 
-    public enum Episode {
-        MINORITY,
-        NO_QUORUM,
-        BLACKOUT,
-        DISKS,
-        GATEWAY,
-        FLURRY,
-        BROKEN_SWAP,
-        CHEAT
-    }
-
     private final Cluster cluster;
     private final List<String> banks;
     private final Lookout lookout;
     private final Recorder recorder;
     private final Levers levers;
+    private final Office office;
     private Random dice = new Random(0);
 
     /// In a drawn order, and half of the time with the leader first.
@@ -45,12 +36,14 @@ public final class Nemesis {
     private long standbys;
     private int f;
 
-    public Nemesis(Cluster cluster, List<String> banks, Lookout lookout, Recorder recorder) {
+    public Nemesis(
+            Cluster cluster, List<String> banks, Map<String, Entry> writers, Lookout lookout, Recorder recorder) {
         this.cluster = cluster;
         this.banks = banks;
         this.lookout = lookout;
         this.recorder = recorder;
         levers = new Levers(cluster, recorder);
+        office = new Office(cluster, recorder, writers);
     }
 
     /// Goes through all the episodes in a drawn order, again and again, and leaves the cluster healed.
@@ -82,6 +75,8 @@ public final class Nemesis {
             case FLURRY -> flurry();
             case BROKEN_SWAP -> breakSwap();
             case CHEAT -> cheat();
+            case TAKEOVER -> takeOver();
+            case GOVERNANCE -> govern();
         }
     }
 
@@ -221,6 +216,36 @@ public final class Nemesis {
         lookout.awaitCaught(cheat);
     }
 
+    /// The old writer is dead, paused or still running when a spare takes over. Later it takes the bank back.
+    private void takeOver() throws IOException, InterruptedException {
+        Entry spare = office.spare(bank());
+        Entry writer = cluster.gatewayOf(spare.bank()).orElseThrow();
+        Entry process = cluster.process(writer.name());
+        long fromMicros = recorder.nowMicros();
+        stop(members.getFirst());
+        int choice = dice.nextInt(3);
+        if (choice == 0) levers.pause(process);
+        if (choice == 1) levers.kill(List.of(process));
+        office.takeOver(spare);
+        sleep(3000, 6000);
+        levers.heal(List.of(process));
+        if (choice < 2) excuse(fromMicros, entry -> entry.name().equals(writer.name()));
+        sleep(1000, 3000);
+        office.takeOver(writer);
+        // Calls to the spare may be under way until then.
+        sleep(5000, 6000);
+        recorder.add(at -> new Event.Takeover(at, fromMicros, banks.indexOf(spare.bank())));
+    }
+
+    /// None of this excuses a gap in service.
+    private void govern() throws IOException, InterruptedException {
+        stop(members.getLast());
+        office.rotateKey(bank(), oneOf("payment", "gateway", "governance"));
+        office.passProposal(some(banks, banks.size()), dice.nextLong(20_000_000, 30_000_000));
+        if (recover() && standbys > 0)
+            office.handOver(cluster.node(lookout.look().leader()));
+    }
+
     private void stop(Entry node) throws IOException, InterruptedException {
         switch (dice.nextInt(3)) {
             case 0 -> levers.kill(List.of(node));
@@ -265,7 +290,7 @@ public final class Nemesis {
                 .toList();
     }
 
-    private List<Entry> some(List<Entry> entries, int atMost) {
+    private <T> List<T> some(List<T> entries, int atMost) {
         var shuffled = new ArrayList<>(entries);
         Collections.shuffle(shuffled, dice);
         return shuffled.subList(0, Math.min(atMost, shuffled.size()));

@@ -56,6 +56,9 @@ public sealed interface Event {
     /// Throughout this period, these banks' gateways ran and certainly could not reach a quorum.
     record Outage(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
+    /// The bank used two gateways in this period, so its reads were owed only the height that they asked for.
+    record Takeover(long atMicros, long fromMicros, int bank) implements Event {}
+
     /// A member began to sign conflicting statements.
     record Cheat(long atMicros, String node) implements Event {}
 

@@ -16,6 +16,7 @@ public enum Promise {
     HONEST_NOT_ACCUSED("No honest node is accused"),
     RULES_KEPT("Accounts, holds, linked transfers and funding keep their rules"),
     STATEMENTS_WHOLE("Statements are whole, and net positions sum to zero"),
+    GOVERNED("Takeovers, new keys and proposals take effect by their rules"),
     RECOVERS("No process stops by itself, and each catches up");
 
     private final String words;

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
@@ -16,8 +17,8 @@ import meridian.testkit.chaos.history.Status;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// One bank's gateway. Every call ends within a few seconds, with whatever came of it.
-record Api(ClusterHttp http, Entry gateway) {
+/// The gateway that writes for one bank. Every call ends within a few seconds, with whatever came of it.
+record Api(ClusterHttp http, Supplier<Entry> writer) {
     private static final String WAIT = "timeout_ms=3000";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -30,7 +31,7 @@ record Api(ClusterHttp http, Entry gateway) {
 
     /// @param query empty, or ending in `&`
     Reply get(String path, String query) {
-        return http.probe(gateway, path + "?" + query + WAIT, PATIENCE)
+        return http.probe(writer.get(), path + "?" + query + WAIT, PATIENCE)
                 .join()
                 .map(answer -> reply(answer.statusCode(), answer.body()))
                 .orElse(none(Status.FAILED));
@@ -38,6 +39,7 @@ record Api(ClusterHttp http, Entry gateway) {
 
     /// The request's own timeout ends with the headers, and a host can lose power in the middle of a body.
     Reply post(String path, String body) throws InterruptedException {
+        Entry gateway = writer.get();
         var request = ClusterHttp.request(gateway, path + "?" + WAIT, PATIENCE).POST(BodyPublishers.ofString(body));
         var exchange = new FutureTask<>(() -> http.exchange(gateway, request));
         Thread.startVirtualThread(exchange);

@@ -1,11 +1,11 @@
 package meridian.testkit.chaos.traffic;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import meridian.cli.cluster.Cluster;
+import java.util.function.Function;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.genesis.Genesis;
 import meridian.testkit.chaos.history.Plan;
@@ -19,13 +19,18 @@ public final class Traffic {
     private Traffic() {}
 
     /// Offers `rate` transfers a second in all, until the crew finishes.
-    public static void start(Cluster cluster, ClusterHttp http, Plan plan, Recorder recorder, int rate, Crew crew)
-            throws IOException {
-        Genesis genesis = cluster.genesis();
+    public static void start(
+            Genesis genesis,
+            Function<String, Entry> writers,
+            ClusterHttp http,
+            Plan plan,
+            Recorder recorder,
+            int rate,
+            Crew crew) {
         var newestHeight = new AtomicLong();
         var tellers = new ArrayList<Teller>();
         for (String bank : plan.header().banks()) {
-            var api = new Api(http, cluster.gatewayOf(bank).orElseThrow());
+            var api = new Api(http, () -> writers.apply(bank));
             tellers.add(new Teller(tellers.size(), api, plan, genesis, recorder, newestHeight));
         }
         var dice = new SplittableRandom(plan.header().seed());
