@@ -1,5 +1,7 @@
 package meridian.testkit.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +64,8 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
         var writers = new ConcurrentHashMap<String, Entry>();
         cluster.gateways().forEach(gateway -> writers.put(gateway.bank(), gateway));
         try (var crew = new Crew()) {
-            Traffic.start(cluster.genesis(), writers::get, http, plan, recorder, rate, crew);
+            Traffic.start(
+                    cluster.genesis(), bank -> requireNonNull(writers.get(bank)), http, plan, recorder, rate, crew);
             lookout.start(crew);
             recorder.note("recording " + rate + " transfers a second from " + Instant.now());
             long untilMicros = length.toNanos() / 1000;
