@@ -13,12 +13,11 @@ import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
-import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
 
-/// The door to the ordering loop. It runs on the network's threads, checks batches' signatures there, and bounds what
+/// The door to the ordering loop. It runs on the network's threads, has batches' signatures checked, and bounds what
 /// each peer can have waiting, so that no peer can delay the others' votes for long.
 final class Intake {
     private static final int MAX_WAITING_BYTES = 16 << 20;
@@ -33,14 +32,14 @@ final class Intake {
     private final Loop loop;
     private final SigningDomain domain;
     private final BatchPool pool;
-    private final Arrivals arrivals;
+    private final BatchChecks checks;
     private final Handler handler;
     private final Map<Peer.Node, AtomicInteger> waitingBytes = new ConcurrentHashMap<>();
     private final Map<Peer.Node, Long> mutedNanos = new ConcurrentHashMap<>();
     private volatile @Nullable Roster roster;
 
-    Intake(Loop loop, SigningDomain domain, BatchPool pool, Arrivals arrivals, Handler handler) {
-        this.arrivals = arrivals;
+    Intake(Loop loop, SigningDomain domain, BatchPool pool, BatchChecks checks, Handler handler) {
+        this.checks = checks;
         this.loop = loop;
         this.domain = domain;
         this.pool = pool;
@@ -57,8 +56,7 @@ final class Intake {
         if (known == null
                 || batch.bank() != from.bank()
                 || !known.mayPay(batch.bank(), batch.header().key())) return;
-        if (pool.isFull(batch.bank()) || !batch.isSigned(domain)) return;
-        arrivals.add(new Pooled(batch, arrivedNanos));
+        if (!pool.isFull(batch.bank())) checks.check(new Pooled(batch, arrivedNanos));
     }
 
     void receive(Peer.Node from, ConsensusMessage message) {
