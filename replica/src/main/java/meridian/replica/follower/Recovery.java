@@ -1,26 +1,19 @@
 package meridian.replica.follower;
 
 import static java.lang.System.Logger.Level.INFO;
-import static java.lang.System.Logger.Level.WARNING;
-import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.follower.SnapshotLoader.Base;
 import meridian.replica.ledger.Ledger;
-import meridian.replica.ledger.Manifest;
-import meridian.replica.ledger.StateAssembler;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Anchors;
 import meridian.replica.storage.BlockStore;
-import meridian.replica.storage.SnapshotFile;
-import meridian.replica.storage.SnapshotStore;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +24,6 @@ import org.jspecify.annotations.Nullable;
 /// storage loop reads the next.
 final class Recovery {
     private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
-    private static final int CHUNKS_AT_ONCE = 32;
-
-    /// @param anchor the snapshot's; missing at the genesis
-    private record Base(
-            Ledger ledger, long height, long work, @Nullable Anchor anchor) {}
 
     private final Platform platform;
     private final Follower follower;
@@ -53,14 +41,12 @@ final class Recovery {
 
     /// Any thread.
     void begin() {
-        follower.snapshots().loop().post(() -> {
-            try {
-                Optional<Base> base = loadSnapshot().or(this::loadGenesis);
-                follower.execute(() -> base.ifPresentOrElse(this::replayFrom, pipeline::awaitTransfer));
-            } catch (MalformedException e) {
-                platform.stop("the ledger cannot be opened: " + e.getMessage());
-            }
-        });
+        new SnapshotLoader(
+                        platform,
+                        follower,
+                        base -> follower.execute(() -> replayFrom(base)),
+                        () -> follower.execute(this::beginAtGenesis))
+                .begin();
     }
 
     /// Gives up the replay under way, so that its state can be freed. On the execution loop.
@@ -79,42 +65,15 @@ final class Recovery {
         readPage(base, base.height() + 1);
     }
 
-    private Optional<Base> loadGenesis() {
-        return Optional.ofNullable(atGenesis.get()).map(ledger -> new Base(ledger, 0, 0, null));
-    }
-
-    private Optional<Base> loadSnapshot() {
-        SnapshotStore snapshots = follower.snapshots();
-        while (snapshots.newest().isPresent()) {
-            SnapshotFile file = snapshots.newest().orElseThrow();
-            try {
-                return Optional.of(load(file));
-            } catch (MalformedException e) {
-                LOG.log(WARNING, "dropping the snapshot of height {0,number,#}: {1}", file.height(), e.getMessage());
-                snapshots.discard(file.height());
-            }
+    /// This takes seconds, so it keeps off the snapshot loop, where a state transfer may be under way.
+    private void beginAtGenesis() {
+        try {
+            Ledger ledger = atGenesis.get();
+            if (ledger == null) pipeline.awaitTransfer();
+            else replayFrom(new Base(ledger, 0, 0, null));
+        } catch (MalformedException e) {
+            platform.stop("the ledger cannot be opened: " + e.getMessage());
         }
-        return Optional.empty();
-    }
-
-    private Base load(SnapshotFile file) {
-        Anchor anchor = file.manifest().anchor();
-        follower.verify(anchor);
-        Manifest manifest = follower.manifestIn(file.manifest());
-        var assembler = new StateAssembler(manifest);
-        for (int first = 0; first < manifest.chunkCount(); first += CHUNKS_AT_ONCE) {
-            loadChunks(file, assembler, first, Math.min(CHUNKS_AT_ONCE, manifest.chunkCount() - first));
-        }
-        return new Base(assembler.finish(platform::parallel), manifest.height(), Work.of(manifest), anchor);
-    }
-
-    private void loadChunks(SnapshotFile file, StateAssembler assembler, int first, int count) {
-        List<byte[]> chunks = IntStream.range(first, first + count)
-                .mapToObj(index -> file.chunk(index).orElseThrow(() -> new MalformedException("a chunk is missing")))
-                .toList();
-        var accepted = new boolean[count];
-        platform.parallel(count, i -> accepted[i] = assembler.accept(first + i, chunks.get(i)));
-        for (boolean isRight : accepted) require(isRight, "a chunk is damaged");
     }
 
     /// A state is of use only with the handovers that lead to its committee.
