@@ -56,10 +56,6 @@ public record ClientSettings(
         return with(spare, value, batchInterval, windowBatches, maxQueuedOperations);
     }
 
-    public ClientSettings withBatchInterval(Duration value) {
-        return with(spare, maxBatchOperations, value, windowBatches, maxQueuedOperations);
-    }
-
     public ClientSettings withWindowBatches(int value) {
         return with(spare, maxBatchOperations, batchInterval, value, maxQueuedOperations);
     }

@@ -3,6 +3,7 @@ package meridian.client.core;
 import java.util.List;
 import java.util.TreeMap;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
@@ -35,10 +36,10 @@ final class Certificates {
     private long height;
     private long heightSeenNanos;
 
-    Certificates(Environment environment, Listener listener) {
+    Certificates(Environment environment, SignatureScheme scheme, Listener listener) {
         this.loop = environment.loop();
         this.listener = listener;
-        this.epochs = EpochChain.of(environment.genesis(), environment.scheme()).extend(environment.handovers());
+        this.epochs = EpochChain.of(environment.genesis(), scheme).extend(environment.handovers());
     }
 
     EpochChain epochs() {

@@ -32,15 +32,18 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     /// quorum.
     private static final long FRESH_NANOS = 200_000_000;
 
+    final Inbox inbox;
     final Certificates certificates;
     final Tenure tenure;
     final Reads reads;
+    final Balances balances;
     final Receipts receipts;
     final Forks forks;
 
     private final Environment environment;
     private final Loop loop;
     private final GatewayListener listener;
+    private final CheckBudget budget;
     private final Nodes nodes;
     private final Queries queries;
     private final Assembler assembler;
@@ -55,13 +58,16 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         this.loop = environment.loop();
         this.listener = listener;
         roster = environment.roster();
-        certificates = new Certificates(environment, this);
+        budget = new CheckBudget(environment.scheme(), loop::nanoTime);
+        certificates = new Certificates(environment, budget, this);
         nodes = new Nodes(environment, certificates.epochs().current());
         queries = new Queries(environment, nodes, certificates);
         var proven = new ProvenBatches();
-        tenure = new Tenure(environment, signer, nodes, certificates, queries, proven, this);
+        inbox = new Inbox(loop, environment.settings(), this::afterCalls);
+        tenure = new Tenure(environment, signer, inbox, nodes, certificates, queries, proven, this);
         assembler = new Assembler(loop, certificates, tenure::pushed);
         reads = new Reads(environment, certificates, queries, tenure);
+        balances = new Balances(loop, certificates, queries);
         receipts = new Receipts(loop, certificates, queries, proven);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
@@ -88,7 +94,15 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     }
 
     void receive(Peer.Node from, ClientMessage message) {
+        if (!budget.admits(from)) return;
         nodes.heard(from);
+        long epoch = certificates.epochs().epoch();
+        boolean wasWanted = take(from, message) || certificates.epochs().epoch() > epoch;
+        if (budget.charge(from, wasWanted)) nodes.timedOut(from);
+    }
+
+    /// Says whether the message answered a question.
+    private boolean take(Peer.Node from, ClientMessage message) {
         switch (message) {
             case ClientMessage.Executed executed -> {
                 askIfLater(from, executed.commit().statement());
@@ -99,10 +113,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
                 if (isWorthChecking(certificate.statement())) certificates.verify(certificate);
             }
             case ClientMessage.Epochs(var handovers) -> certificates.follow(handovers);
-            case ClientMessage.Reply reply -> queries.replied(from, reply);
+            case ClientMessage.Reply reply -> {
+                return queries.replied(from, reply);
+            }
             case ClientMessage.Unavailable(long id) -> queries.declined(from, id);
             case ClientMessage.Submit _, ClientMessage.Subscribe _, ClientMessage.Query _ -> {}
         }
+        return false;
     }
 
     void connected(Peer.Node peer) {
@@ -163,10 +180,15 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         }
     }
 
+    private void afterCalls() {
+        tenure.outbox().flush();
+    }
+
     private void failReads() {
         String cause = "the gateway is " + tenure.state().label();
         receipts.failAll(cause);
         queries.failAll(cause);
+        balances.failGathered(cause);
         reads.wake();
     }
 

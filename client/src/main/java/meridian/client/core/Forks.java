@@ -3,9 +3,7 @@ package meridian.client.core;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Charge;
-import meridian.protocol.message.Message;
 import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A gateway's part in the evidence lane, and its durable halt. It halts on proofs against f+1 members of one epoch, or
 /// on two certificates that contradict each other, until a restart ceremony has replaced that committee.
-final class Forks implements Receiver, Host {
+final class Forks implements Host {
     private sealed interface Kept extends Writable {}
 
     private record Proof(Charge charge) implements Kept {
@@ -109,19 +107,9 @@ final class Forks implements Receiver, Host {
         review();
     }
 
-    @Override
-    public void receive(Peer from, Message message) {
-        witness.receive(from, message);
-    }
-
-    @Override
-    public void connected(Peer peer) {
-        witness.connected(peer);
-    }
-
-    @Override
-    public void disconnected(Peer peer) {
-        witness.disconnected(peer);
+    /// It must hear of every message and connection, on any thread.
+    Receiver witness() {
+        return witness;
     }
 
     private void review() {

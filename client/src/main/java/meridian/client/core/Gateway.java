@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.LongFunction;
 import meridian.client.Answer;
 import meridian.client.Answers;
@@ -16,7 +15,6 @@ import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
 import meridian.client.ReceiptLookup;
-import meridian.client.UnavailableException;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
@@ -30,7 +28,6 @@ import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
-import org.jspecify.annotations.Nullable;
 
 /// One bank's way into the ledger: it submits exactly once, believes only certificates, and never reads backwards.
 ///
@@ -56,8 +53,7 @@ public final class Gateway implements Receiver {
         this.environment = environment;
         loop = environment.loop();
         engine = new Engine(environment, signer, listener);
-        int inboxWeight = environment.settings().maxQueuedOperations() + MAX_SUBMISSION;
-        inbox = new Inbox(loop, inboxWeight, () -> engine.tenure.outbox().flush());
+        inbox = engine.inbox;
     }
 
     public void start() {
@@ -117,7 +113,7 @@ public final class Gateway implements Receiver {
     ///     then
     public CompletableFuture<Answers> submit(byte[] packed, Duration timeout) {
         var submission = Submission.of(packed, deadlineNanos(timeout));
-        inbox.offer(new Write(submission));
+        inbox.offer(new Write(engine.tenure, submission));
         return submission.future();
     }
 
@@ -156,7 +152,7 @@ public final class Gateway implements Receiver {
     /// @throws IllegalArgumentException if it is another bank's
     public CompletableFuture<BalanceProof> balance(AccountId account, long minHeight, Duration timeout) {
         if (account.bank() != bank()) throw new IllegalArgumentException("the account belongs to another bank");
-        return read(timeout, deadline -> engine.reads.balance(account, minHeight, deadline));
+        return offer(true, timeout, onceOpen(deadline -> engine.balances.of(account, minHeight, deadline)));
     }
 
     /// The next page of the bank's debits and credits, from a height and index on. At the end of the feed it waits
@@ -178,7 +174,8 @@ public final class Gateway implements Receiver {
     }
 
     /// Makes a spare or superseded gateway the bank's writer, and completes once it is. Writes made meanwhile wait.
-    /// The takeover goes on even if the timeout passes first.
+    /// The takeover goes on even if the timeout passes first. On the writer itself, it voids every takeover that
+    /// another gateway began and did not finish.
     public CompletableFuture<GatewayStatus> takeOver(Duration timeout) {
         return call(timeout, deadline -> {
             engine.tenure.takeOver();
@@ -204,20 +201,23 @@ public final class Gateway implements Receiver {
     @Override
     public void receive(Peer from, Message message) {
         if (!(from instanceof Peer.Node node)) return;
-        if (message instanceof ClientMessage forClient) loop.post(() -> engine.receive(node, forClient));
-        engine.forks.receive(from, message);
+        if (message instanceof ClientMessage forClient) {
+            ClientMessage screened = Balances.screen(forClient);
+            loop.post(() -> engine.receive(node, screened));
+        }
+        engine.forks.witness().receive(from, message);
     }
 
     @Override
     public void connected(Peer peer) {
         if (peer instanceof Peer.Node node) loop.post(() -> engine.connected(node));
-        engine.forks.connected(peer);
+        engine.forks.witness().connected(peer);
     }
 
     @Override
     public void disconnected(Peer peer) {
         if (peer instanceof Peer.Node node) loop.post(() -> engine.disconnected(node));
-        engine.forks.disconnected(peer);
+        engine.forks.witness().disconnected(peer);
     }
 
     private long deadlineNanos(Duration timeout) {
@@ -225,68 +225,21 @@ public final class Gateway implements Receiver {
     }
 
     private <T> CompletableFuture<T> read(Duration timeout, LongFunction<CompletableFuture<T>> body) {
-        return call(timeout, deadline -> engine.reads.onceOpen(deadline, () -> body.apply(deadline)));
+        return call(timeout, onceOpen(body));
+    }
+
+    private <T> LongFunction<CompletableFuture<T>> onceOpen(LongFunction<CompletableFuture<T>> body) {
+        return deadline -> engine.reads.onceOpen(deadline, () -> body.apply(deadline));
     }
 
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {
-        var read = new Read<>(deadlineNanos(timeout), body);
+        return offer(false, timeout, body);
+    }
+
+    private <T> CompletableFuture<T> offer(
+            boolean isPatient, Duration timeout, LongFunction<CompletableFuture<T>> body) {
+        var read = new Read<>(isPatient, deadlineNanos(timeout), body, new CompletableFuture<>());
         inbox.offer(read);
-        return read.future;
-    }
-
-    private final class Write implements Inbox.Call {
-        private final Submission submission;
-
-        Write(Submission submission) {
-            this.submission = submission;
-        }
-
-        @Override
-        public int weight() {
-            return Math.max(1, submission.size());
-        }
-
-        @Override
-        public void run() {
-            engine.tenure.submit(submission);
-        }
-
-        /// Without a look at the index, an earlier attempt cannot be ruled out, so this is no refusal.
-        @Override
-        public void turnAway(String reason) {
-            submission.leaveRestPending(reason);
-            submission.future().complete(submission);
-        }
-    }
-
-    private static final class Read<T> implements Inbox.Call {
-        final CompletableFuture<T> future = new CompletableFuture<>();
-        private final long deadlineNanos;
-        private final LongFunction<CompletableFuture<T>> body;
-
-        Read(long deadlineNanos, LongFunction<CompletableFuture<T>> body) {
-            this.deadlineNanos = deadlineNanos;
-            this.body = body;
-        }
-
-        @Override
-        public int weight() {
-            return 4;
-        }
-
-        @Override
-        public void run() {
-            var _ = body.apply(deadlineNanos).whenComplete(this::finish);
-        }
-
-        @Override
-        public void turnAway(String reason) {
-            future.completeExceptionally(new UnavailableException("the gateway is " + reason));
-        }
-
-        private void finish(T value, @Nullable Throwable failure) {
-            if (failure == null) future.complete(value);
-            else future.completeExceptionally(failure instanceof CompletionException ? failure.getCause() : failure);
-        }
+        return read.future();
     }
 }

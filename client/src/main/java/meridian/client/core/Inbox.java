@@ -4,19 +4,28 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
 /// Carries calls from any thread to the loop. It is bounded, and every call is either run or turned away, also when
 /// the gateway stops.
+///
+/// While a gateway waits to sign its next batch, writes pile up here without waking it.
 final class Inbox {
     /// The loop turns to its other work, such as certificates, after this much.
     private static final int TURN_WEIGHT = 4096;
 
+    /// A resting loop is woken for this much, so that little is left to do when the rest ends.
+    private static final int WAKE_WEIGHT = 256;
+
     interface Call {
         /// Roughly the number of operations that it holds.
         int weight();
+
+        /// Whether it may wait for the next batch to be signed.
+        boolean isPatient();
 
         void run();
 
@@ -26,15 +35,18 @@ final class Inbox {
 
     private final Loop loop;
     private final int maxWeight;
+    private final int wakeWeight;
     private final Runnable afterTurn;
     private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
     private final AtomicInteger weight = new AtomicInteger();
     private final AtomicBoolean turnPlanned = new AtomicBoolean();
+    private final AtomicInteger rests = new AtomicInteger();
     private volatile boolean closed;
 
-    Inbox(Loop loop, int maxWeight, Runnable afterTurn) {
+    Inbox(Loop loop, ClientSettings settings, Runnable afterTurn) {
         this.loop = loop;
-        this.maxWeight = maxWeight;
+        maxWeight = settings.maxQueuedOperations() + Gateway.MAX_SUBMISSION;
+        wakeWeight = Math.min(WAKE_WEIGHT, settings.maxBatchOperations());
         this.afterTurn = afterTurn;
     }
 
@@ -43,10 +55,22 @@ final class Inbox {
             call.turnAway(Reasons.OVERLOADED);
             return;
         }
-        weight.addAndGet(call.weight());
+        int waiting = weight.addAndGet(call.weight());
         calls.add(call);
         if (closed) close();
-        else planTurn();
+        else if (rests.get() == 0 || !call.isPatient() || waiting >= wakeWeight) planTurn();
+    }
+
+    /// Takes a turn after this long, and until then need take none for patient calls. `atEnd` runs after those calls.
+    void restFor(long nanos, Runnable atEnd) {
+        rests.incrementAndGet();
+        loop.after(nanos, () -> {
+            runCalls();
+            atEnd.run();
+            afterTurn.run();
+            // A call that comes from now on sees this, and one that came before is seen here.
+            if (rests.decrementAndGet() == 0 && !calls.isEmpty()) planTurn();
+        });
     }
 
     void close() {
@@ -59,15 +83,20 @@ final class Inbox {
     }
 
     private void turn() {
+        runCalls();
+        afterTurn.run();
         turnPlanned.set(false);
+        // From a timer, so that what nodes have sent meanwhile comes first.
+        if (!calls.isEmpty() && turnPlanned.compareAndSet(false, true)) loop.after(0, this::turn);
+    }
+
+    private void runCalls() {
         for (int done = 0; done < TURN_WEIGHT; ) {
             Call call = take();
-            if (call == null) break;
+            if (call == null) return;
             call.run();
             done += call.weight();
         }
-        afterTurn.run();
-        if (!calls.isEmpty()) planTurn();
     }
 
     private @Nullable Call take() {

@@ -19,7 +19,8 @@ final class Nodes {
     private static final long AVOID_NANOS = 2_000_000_000L;
 
     enum Route {
-        /// Any follower will do, and every third attempt goes to a member in case all of them lag.
+        /// A standby, since members are busy with payments and watchers hear of a block last. Every third attempt goes
+        /// to a member in case all followers lag, and the one before it to any follower.
         FOLLOWERS,
         /// Watchers keep only a recent tail, so standbys and members take turns. Each question goes to the next
         /// one, so that a node that trickles history holds up only its share.
@@ -94,7 +95,7 @@ final class Nodes {
     /// Attempts count from 0.
     Peer.Node pick(Route route, int attempt) {
         Peer.Node chosen = switch (route) {
-            case FOLLOWERS -> attempt % 3 < 2 ? followers.reachable() : null;
+            case FOLLOWERS -> follower(attempt % 3);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
             case MEMBERS -> null;
         };
@@ -102,6 +103,11 @@ final class Nodes {
         if (chosen == null) chosen = members.current();
         if (route == Route.ARCHIVES) leave(chosen);
         return chosen;
+    }
+
+    private Peer.@Nullable Node follower(int turn) {
+        Peer.Node standby = turn == 0 ? standbys.reachable() : null;
+        return standby != null || turn == 2 ? standby : followers.reachable();
     }
 
     /// The node was unable or wrong.

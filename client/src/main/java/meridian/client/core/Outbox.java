@@ -40,6 +40,7 @@ final class Outbox {
     private final Environment environment;
     private final ClientSettings settings;
     private final Loop loop;
+    private final Inbox inbox;
     private final Nodes nodes;
     private final Signer signer;
     private final SigningDomain domain;
@@ -58,10 +59,11 @@ final class Outbox {
     private long resentThrough;
     private int resendScale = 1;
 
-    Outbox(Environment environment, Nodes nodes, Signer signer) {
+    Outbox(Environment environment, Inbox inbox, Nodes nodes, Signer signer) {
         this.environment = environment;
         this.settings = environment.settings();
         this.loop = environment.loop();
+        this.inbox = inbox;
         this.nodes = nodes;
         this.signer = signer;
         domain = environment.genesis().domain(environment.scheme());
@@ -132,7 +134,7 @@ final class Outbox {
     void flush() {
         for (Parcel next = queued.peek(); next != null && fitsWindow(next); next = queued.peek()) {
             long waitNanos = nextSigningNanos - loop.nanoTime();
-            if (waitNanos > 0 && queued.size() == 1 && next.count() < settings.maxBatchOperations()) {
+            if ((flushPlanned || waitNanos > 0) && queued.size() == 1 && next.count() < settings.maxBatchOperations()) {
                 planFlush(waitNanos);
                 return;
             }
@@ -142,6 +144,8 @@ final class Outbox {
             var batch = Batch.after(signedHead, domain, signer, environment.bank(), next.seal(), next.count());
             signedHead = requireNonNull(signedHead.after(batch));
             send(next, batch);
+            if (settings.batchInterval().isPositive())
+                planFlush(settings.batchInterval().toNanos());
         }
     }
 
@@ -223,10 +227,7 @@ final class Outbox {
     private void planFlush(long waitNanos) {
         if (flushPlanned) return;
         flushPlanned = true;
-        loop.after(waitNanos, () -> {
-            flushPlanned = false;
-            flush();
-        });
+        inbox.restFor(waitNanos, () -> flushPlanned = false);
     }
 
     private void send(Parcel parcel, Batch batch) {

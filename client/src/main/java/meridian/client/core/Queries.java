@@ -79,13 +79,16 @@ final class Queries {
         return query.future;
     }
 
-    void replied(Peer.Node from, ClientMessage.Reply reply) {
+    /// Says whether the reply was the answer to an open question.
+    boolean replied(Peer.Node from, ClientMessage.Reply reply) {
         Open<?> query = open.get(reply.id());
-        if (query == null) return;
+        if (query == null) return false;
         certificates.follow(reply.handovers());
         Anchor anchor = certificates.verify(reply.anchor());
-        if (!open.containsKey(reply.id())) return;
-        if (anchor == null || !query.settle(reply.finding(), anchor)) declined(from, reply.id());
+        if (!open.containsKey(reply.id())) return false;
+        boolean settled = anchor != null && query.settle(reply.finding(), anchor);
+        if (!settled) declined(from, reply.id());
+        return settled;
     }
 
     void declined(Peer.Node from, long id) {

@@ -18,10 +18,8 @@ import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
-import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
-import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedPage;
@@ -82,17 +80,6 @@ final class Reads {
             var summary = head.proof.summary();
             long votedDay = head.proof.state().votedDay();
             return new LedgerFacts(commit.height(), commit.timeMillis(), summary.supply(), summary.day(), votedDay);
-        });
-    }
-
-    CompletableFuture<BalanceProof> balance(AccountId account, long minHeight, long deadlineNanos) {
-        long floor = floor(minHeight);
-        var question = new Question.Balance(account, floor);
-        return queries.ask(question, Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
-            if (!(finding instanceof Finding.Balance(var proof))
-                    || !proof.account().equals(account)) return null;
-            if (anchor.commit().height() < floor || !proof.isIn(anchor.commit())) return null;
-            return new BalanceProof(proof, anchor, certificates.handoversFor(anchor));
         });
     }
 

@@ -45,6 +45,7 @@ final class Tenure implements BankChain.Listener {
     }
 
     private final Environment environment;
+    private final Inbox inbox;
     private final Nodes nodes;
     private final Certificates certificates;
     private final ProvenBatches proven;
@@ -59,6 +60,7 @@ final class Tenure implements BankChain.Listener {
     Tenure(
             Environment environment,
             Signer signer,
+            Inbox inbox,
             Nodes nodes,
             Certificates certificates,
             Queries queries,
@@ -66,13 +68,14 @@ final class Tenure implements BankChain.Listener {
             Listener listener) {
         this.environment = environment;
         this.signer = signer;
+        this.inbox = inbox;
         this.nodes = nodes;
         this.certificates = certificates;
         this.proven = proven;
         this.listener = listener;
         callers = new Callers(environment.loop());
         chain = new BankChain(environment, queries, this);
-        outbox = new Outbox(environment, nodes, signer);
+        outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
     }
 
@@ -133,9 +136,9 @@ final class Tenure implements BankChain.Listener {
         return state == WRITING && (head.sequence() <= chain.length() || outbox.inFlight(head.batch()) != null);
     }
 
-    /// Begins a new life, if this gateway is only following.
+    /// Begins a new life. A writer does so too: its opening voids that of any takeover which was given up half done.
     void takeOver() {
-        if (state == SPARE || state == SUPERSEDED) reopen();
+        if (isLive() && state != OPENING) reopen();
     }
 
     /// A writer begins a new life, which settles every batch of the old key. Its callers keep waiting.
@@ -296,7 +299,7 @@ final class Tenure implements BankChain.Listener {
     /// Ends the present life.
     private void enter(GatewayState next) {
         outbox.abandon();
-        outbox = new Outbox(environment, nodes, signer);
+        outbox = new Outbox(environment, inbox, nodes, signer);
         opening = null;
         state = next;
         listener.stateChanged();

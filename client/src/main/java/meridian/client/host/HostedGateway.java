@@ -21,7 +21,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
 import meridian.protocol.roster.Roster;
-import meridian.transport.loop.ThreadLoop;
+import meridian.transport.loop.SocketLoop;
 import meridian.transport.network.NetworkThreads;
 import meridian.transport.network.TlsNetwork;
 
@@ -34,7 +34,7 @@ public final class HostedGateway implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final RocksStore store;
     private final Path data;
-    private final ThreadLoop loop;
+    private final SocketLoop loop;
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
     private volatile TlsNetwork network;
@@ -46,9 +46,10 @@ public final class HostedGateway implements AutoCloseable {
         int bank = config.bank();
         data = config.data();
         store = RocksStore.open(resources, config.data(), genesis.hash(), bank);
-        loop = new ThreadLoop("gateway-" + bank, (_, cause) -> crashed(cause));
+        loop = new SocketLoop("gateway-" + bank, this::crashed);
+        NetworkThreads lanes = threads.withUrgentLanesOn(loop);
         Roster roster = newer(store.roster(genesis), config.roster(), genesis.roster());
-        connect = (key, current) -> TlsNetwork.forGateway(threads, genesis.hash(), bank, key, current);
+        connect = (key, current) -> TlsNetwork.forGateway(lanes, genesis.hash(), bank, key, current);
         gatewayKey = config.gatewayKey().key();
         network = connect.apply(config.gatewayKey(), roster);
         var environment = new Environment(

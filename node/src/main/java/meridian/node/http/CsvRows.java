@@ -10,6 +10,8 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.proof.AccountLeaf;
+import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.Spelling;
 import meridian.replica.ledger.Snapshot;
@@ -26,17 +28,24 @@ final class CsvRows {
         this.spelling = spelling;
     }
 
-    void balances(Snapshot snapshot) throws IOException {
-        text.append("account,balance\n");
+    void balances(Snapshot snapshot, boolean withLimits) throws IOException {
+        text.append(withLimits ? "account,balance,limit\n" : "account,balance\n");
         for (int chunk = 0; chunk < snapshot.balanceChunks(); chunk++) {
-            snapshot.takeBalances(
-                    chunk,
-                    (bank, number, balance) -> account(bank, number)
-                            .append(spelling.amount(balance))
-                            .append('\n'));
+            snapshot.takeBalances(chunk, (bank, number, balance, flags) -> {
+                account(bank, number).append(spelling.amount(balance));
+                if (withLimits) text.append(',').append(limit(flags));
+                text.append('\n');
+            });
             flush();
         }
         flush();
+    }
+
+    /// What keeps an account from spending its whole balance, if anything does.
+    private static String limit(int flags) {
+        AccountState.Status status = AccountState.Status.ofFlags(flags);
+        if (status != AccountState.Status.OPEN) return status.label();
+        return (flags & AccountLeaf.HELD) == 0 ? "" : "held";
     }
 
     void beginTransfers() {

@@ -39,13 +39,14 @@ final class Exports {
     }
 
     Response balances(Request request) {
-        request.allowOnly(Set.of("min_height"));
+        request.allowOnly(Set.of("min_height", "limits"));
+        boolean withLimits = request.queryFlag("limits");
         long minHeight = request.queryNumber("min_height", 0, Long.MAX_VALUE);
         return limited(() -> {
             Snapshot snapshot = freeze(minHeight);
             return new Prepared(snapshot.manifest().commit().height(), out -> {
                 try (snapshot) {
-                    new CsvRows(out, spelling()).balances(snapshot);
+                    new CsvRows(out, spelling()).balances(snapshot, withLimits);
                 }
             });
         });

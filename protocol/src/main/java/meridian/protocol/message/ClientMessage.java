@@ -112,7 +112,7 @@ public sealed interface ClientMessage extends Message {
     record Query(long id, long epoch, Question question) implements ClientMessage {
         @Override
         public Lane lane() {
-            return Lane.DATA;
+            return Lane.QUERIES;
         }
 
         @Override
@@ -128,7 +128,7 @@ public sealed interface ClientMessage extends Message {
     record Reply(long id, List<Handover> handovers, Anchor anchor, Finding finding) implements ClientMessage {
         @Override
         public Lane lane() {
-            return Lane.DATA;
+            return Lane.QUERIES;
         }
 
         @Override
@@ -150,7 +150,7 @@ public sealed interface ClientMessage extends Message {
     record Unavailable(long id) implements ClientMessage {
         @Override
         public Lane lane() {
-            return Lane.DATA;
+            return Lane.QUERIES;
         }
 
         @Override

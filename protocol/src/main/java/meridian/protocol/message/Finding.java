@@ -21,7 +21,7 @@ import meridian.protocol.wire.Writer;
 public sealed interface Finding extends Writable {
     Variants<Finding> VARIANTS = new Variants<Finding>("finding")
             .with(1, Head.class, in -> new Head(BankProof.read(in)))
-            .with(2, Balance.class, in -> new Balance(AccountProof.read(in)))
+            .with(2, Balance.class, in -> new Balance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)))
             .with(3, Chain.class, Chain::read)
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
@@ -34,10 +34,11 @@ public sealed interface Finding extends Writable {
         }
     }
 
-    record Balance(AccountProof proof) implements Finding {
+    /// In the order of the question.
+    record Balance(List<AccountProof> proofs) implements Finding {
         @Override
         public void write(Writer out) {
-            out.put(proof);
+            out.list(proofs);
         }
     }
 

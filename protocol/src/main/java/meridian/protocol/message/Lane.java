@@ -7,5 +7,7 @@ public enum Lane {
     /// Batches and live blocks.
     DATA,
     /// Catching up, which yields to everything else.
-    BULK
+    BULK,
+    /// Gateways' questions and their answers, for which no payment waits.
+    QUERIES
 }

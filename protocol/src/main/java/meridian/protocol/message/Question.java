@@ -1,6 +1,8 @@
 package meridian.protocol.message;
 
+import java.util.List;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -12,7 +14,7 @@ import meridian.protocol.wire.Writer;
 public sealed interface Question extends Writable {
     Variants<Question> VARIANTS = new Variants<Question>("question")
             .with(1, Head.class, in -> new Head(in.u64()))
-            .with(2, Balance.class, in -> new Balance(AccountId.ofKey(in.i64()), in.u64()))
+            .with(2, Balance.class, Balance::read)
             .with(3, Chain.class, in -> new Chain(in.u64(), in.u64()))
             .with(4, BatchAt.class, in -> new BatchAt(in.u64(), in.u32()))
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
@@ -26,10 +28,17 @@ public sealed interface Question extends Writable {
         }
     }
 
-    record Balance(AccountId account, long minHeight) implements Question {
+    /// Several accounts share a question, since the certificate and the message cost more than a proof does.
+    record Balance(List<AccountId> accounts, long minHeight) implements Question {
+        public static final int MAX_ACCOUNTS = 64;
+
+        static Balance read(Reader in) {
+            return new Balance(in.list(MAX_ACCOUNTS, each -> AccountId.ofKey(each.i64())), in.u64());
+        }
+
         @Override
         public void write(Writer out) {
-            out.i64(account.key()).u64(minHeight);
+            out.list(accounts, (each, account) -> each.i64(account.key())).u64(minHeight);
         }
     }
 

@@ -63,17 +63,29 @@ public final class Reads implements Part {
             return;
         }
         var asker = new GatewayAsker(gateway, query);
-        if (openQueries.incrementAndGet(gateway.bank()) > MAX_OPEN_QUERIES_PER_BANK) asker.unavailable();
+        if (openQueries.addAndGet(gateway.bank(), weightOf(query)) > MAX_OPEN_QUERIES_PER_BANK) asker.unavailable();
         else dispatch(asker, query.question());
+    }
+
+    /// Each account's proof is held until its block is certified.
+    private static int weightOf(Query query) {
+        return query.question() instanceof Question.Balance balance
+                ? 1 + balance.accounts().size() / 4
+                : 1;
     }
 
     private void dispatch(Asker asker, Question question) {
         int bank = asker.bank();
         switch (question) {
             case Question.Head(long minHeight) -> read(asker, minHeight, at -> new Finding.Head(at.proveBank(bank)));
-            case Question.Balance(var account, long minHeight) -> {
-                if (account.bank() != bank) asker.unavailable();
-                else read(asker, minHeight, at -> new Finding.Balance(at.proveAccount(account)));
+            case Question.Balance(var accounts, long minHeight) -> {
+                if (accounts.stream().anyMatch(account -> account.bank() != bank)) asker.unavailable();
+                else
+                    read(
+                            asker,
+                            minHeight,
+                            at -> new Finding.Balance(
+                                    accounts.stream().map(at::proveAccount).toList()));
             }
             case Question.Members(long minHeight) ->
                 read(
@@ -192,7 +204,7 @@ public final class Reads implements Part {
         }
 
         private void send(ClientMessage reply) {
-            openQueries.decrementAndGet(bank());
+            openQueries.addAndGet(bank(), -weightOf(query));
             platform.network().send(gateway, reply);
         }
     }

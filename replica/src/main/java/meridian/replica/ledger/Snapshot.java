@@ -16,7 +16,7 @@ public final class Snapshot implements AutoCloseable {
     /// Hears of one account. A closed one is listed too, with a balance of zero.
     @FunctionalInterface
     public interface BalanceSink {
-        void account(int bank, long number, long balance);
+        void account(int bank, long number, long balance, int leafFlags);
     }
 
     private final List<FrozenTree> trees = new ArrayList<>();
@@ -53,7 +53,11 @@ public final class Snapshot implements AutoCloseable {
             int bank = AccountId.bankOf(AccountLeaf.firstKey(leaves, leaf));
             for (int position = 0; position < AccountLeaf.count(leaves, leaf); position++) {
                 int cell = AccountLeaf.cell(leaf, position);
-                sink.account(bank, AccountLeaf.number(leaves, cell), AccountLeaf.amount(leaves, cell));
+                sink.account(
+                        bank,
+                        AccountLeaf.number(leaves, cell),
+                        AccountLeaf.amount(leaves, cell),
+                        AccountLeaf.flags(leaves, cell));
             }
         }
     }

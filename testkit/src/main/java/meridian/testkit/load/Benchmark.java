@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
@@ -30,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// One run: note every balance, offer the load, and check all that came back.
 public final class Benchmark {
     /// Time for every host to hear of the start.
-    private static final long LEAD_NANOS = 100_000_000;
+    private static final long LEAD_NANOS = 200_000_000;
 
     private static final int CONNECTIONS_FOR_ARRAYS = 64;
     private static final int CONNECTIONS_FOR_SINGLES = 2048;
@@ -65,26 +69,30 @@ public final class Benchmark {
         try (var http = new ClusterHttp(cluster)) {
             var exports = new NodeExports(cluster, http, spellings);
             if (reportsHere()) lead(exports);
-            else follow(exports, new Guest(cluster, http));
+            else follow(new Guest(cluster, http));
         }
     }
 
     private void lead(NodeExports exports) throws IOException, InterruptedException, ExecutionException {
-        var random = new SecureRandom();
-        var start = new Start(requireNonNullElse(options.seed, random.nextLong(1L << 48)), random.nextLong());
-        report.put("seed", start.seed());
-        Balances opening = exports.balances(0);
-        Traffic traffic = workload.traffic(opening.accounts(), start);
+        // Exports take seconds, as do taking the gateways over and handing them back, so these overlap.
+        Future<Balances> before = inBackground(() -> exports.balances(0));
+        Future<Balances> after;
+        Traffic traffic;
         Transcript transcript;
         try (var convener = new Convener(cluster);
                 Doors doors = openDoors()) {
+            Start start = start(before.get().accounts());
+            traffic = workload.traffic(start);
             convener.start(workload.terms(), start);
-            transcript = convener.collect(drive(doors, traffic, opening.accounts(), start));
+            transcript = convener.collect(drive(doors, traffic, start));
+            Terminal.note("checking every outcome and balance");
+            long lastHeight = Math.max(transcript.highestHeight(), before.get().height());
+            after = inBackground(() -> exports.balances(lastHeight));
         }
         var figures = new Figures(traffic, transcript, workload.period());
         report.setAll(Report.of(figures, transcript, spellings.banks()));
         long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
-        Findings findings = check(exports, traffic, transcript, opening);
+        Findings findings = check(exports, traffic, transcript, before.get(), after.get());
         Report.addFindings(report, findings);
         if (findings.count() > 0)
             throw new CommandFailure(
@@ -92,11 +100,23 @@ public final class Benchmark {
         if (unfinished > 0) throw new CommandFailure(unfinished + " transfers had no certified outcome in the end");
     }
 
-    private void follow(NodeExports exports, Guest guest) throws IOException, InterruptedException, ExecutionException {
-        AccountDirectory accounts = exports.balances(0).accounts();
+    private Start start(AccountDirectory accounts) {
+        var random = new SecureRandom();
+        var start = new Start(requireNonNullElse(options.seed, random.nextLong(1L << 48)), random.nextLong(), accounts);
+        report.put("seed", start.seed());
+        return start;
+    }
+
+    private static <T> Future<T> inBackground(Callable<T> work) {
+        var task = new FutureTask<>(work);
+        Thread.ofPlatform().name("export").daemon().start(task);
+        return task;
+    }
+
+    private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
         try (Doors doors = openDoors()) {
             Start start = guest.join(workload.terms());
-            guest.handIn(drive(doors, workload.traffic(accounts, start), accounts, start));
+            guest.handIn(drive(doors, workload.traffic(start), start));
         }
     }
 
@@ -107,10 +127,10 @@ public final class Benchmark {
         return new HttpDoors(cluster, spellings, hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS);
     }
 
-    private Transcript drive(Doors doors, Traffic traffic, AccountDirectory accounts, Start start)
+    private Transcript drive(Doors doors, Traffic traffic, Start start)
             throws InterruptedException, ExecutionException {
         Terminal.note("warming up");
-        Traffic prelude = workload.prelude(accounts, start);
+        Traffic prelude = workload.prelude(start);
         if (prelude != null) {
             new Driver(prelude, doors.byBank(), workload.preludePace(), System.nanoTime()).run((_, _, _) -> {});
         }
@@ -127,14 +147,13 @@ public final class Benchmark {
 
     /// The run's own record is enough if it explains every balance. Listing all transfers takes far longer, and is
     /// needed only if someone else has paid meanwhile, or something is wrong.
-    private static Findings check(NodeExports exports, Traffic traffic, Transcript transcript, Balances opening)
+    private static Findings check(
+            NodeExports exports, Traffic traffic, Transcript transcript, Balances opening, Balances closing)
             throws InterruptedException {
-        Terminal.note("checking every outcome and balance");
-        Balances closing = exports.balances(Math.max(transcript.highestHeight(), opening.height()));
-        Findings findings = new Checker(traffic, transcript, opening).finish(closing);
+        Supplier<Checker> checkers = () -> new Checker(traffic, transcript, opening, closing);
+        Findings findings = checkers.get().finish();
         if (findings.count() == 0) return findings;
         Terminal.note("the run alone does not explain the ledger; checking again with all that a node lists");
-        return exports.transfers(opening.height(), closing.height(), () -> new Checker(traffic, transcript, opening))
-                .finish(closing);
+        return exports.transfers(opening.height(), closing.height(), checkers).finish();
     }
 }

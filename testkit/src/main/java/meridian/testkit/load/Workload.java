@@ -5,7 +5,6 @@ import java.util.List;
 import meridian.cli.csv.Spellings;
 import meridian.testkit.load.drive.Pace;
 import meridian.testkit.load.report.Period;
-import meridian.testkit.load.traffic.AccountDirectory;
 import meridian.testkit.load.traffic.RateSchedule;
 import meridian.testkit.load.traffic.RateSchedule.Step;
 import meridian.testkit.load.traffic.ReplayTraffic;
@@ -35,18 +34,18 @@ final class Workload {
         warmupSeconds = options.warmupSecondsAt(meanRate);
     }
 
-    Traffic traffic(AccountDirectory accounts, Start start) {
+    Traffic traffic(Start start) {
         if (replay != null) return replay;
         var schedule = RateSchedule.of(warmupSeconds, options.pattern(), seconds);
-        return new SyntheticTraffic(accounts, schedule, options.shape(), start.seed(), start.idSalt());
+        return new SyntheticTraffic(start.accounts(), schedule, options.shape(), start.seed(), start.idSalt());
     }
 
     /// A replay's outcomes must depend on its file alone, so it is warmed up apart, by transfers that move no money.
     @Nullable
-    Traffic prelude(AccountDirectory accounts, Start start) {
+    Traffic prelude(Start start) {
         if (replay == null || warmupSeconds == 0) return null;
         var schedule = RateSchedule.of(warmupSeconds, List.of(new Step(meanRate, 1)), 0);
-        return new SyntheticTraffic(accounts, schedule, Shape.ALL_DECLINED, start.seed(), start.idSalt());
+        return new SyntheticTraffic(start.accounts(), schedule, Shape.ALL_DECLINED, start.seed(), start.idSalt());
     }
 
     Pace preludePace() {

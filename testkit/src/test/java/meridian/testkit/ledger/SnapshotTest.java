@@ -94,7 +94,7 @@ class SnapshotTest {
             busy.run(30);
             for (int chunk = 0; chunk < snapshot.balanceChunks(); chunk++) {
                 snapshot.takeBalances(
-                        chunk, (bank, number, balance) -> exported.put(new AccountId(bank, number), balance));
+                        chunk, (bank, number, balance, _) -> exported.put(new AccountId(bank, number), balance));
             }
         }
         assertEquals(expected, exported);

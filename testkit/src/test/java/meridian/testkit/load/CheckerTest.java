@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.check.Balances;
 import meridian.testkit.load.check.Checker;
 import meridian.testkit.load.check.Findings;
+import meridian.testkit.load.check.Limit;
 import meridian.testkit.load.check.Posting;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Reading;
@@ -27,6 +30,8 @@ class CheckerTest {
 
     private final List<Answers> answers = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
+    private final Map<Long, Limit> limitsBefore = new HashMap<>();
+    private final Map<Long, Limit> limitsAfter = new HashMap<>();
 
     @Test
     void outcomesAreJudgedInTheCertifiedOrder() {
@@ -89,18 +94,42 @@ class CheckerTest {
         assertFinds("went back from height 12 to 11", check(100, 0));
     }
 
+    @Test
+    void aFrozenAccountMustNeitherPayNorBePaid() {
+        limitsBefore.put(ALICE, Limit.FROZEN);
+        limitsAfter.put(ALICE, Limit.FROZEN);
+        answer(1, Outcome.PAYEE_FROZEN, 11);
+        answer(0, APPLIED, 12);
+        assertEquals(
+                List.of("at height 12, index 0, the outcome is APPLIED and not PAYER_FROZEN"),
+                check(40, 60).examples());
+    }
+
+    @Test
+    void aFreezeDuringTheRunExplainsADeclineAndNothingElseDoes() {
+        answer(0, Outcome.PAYEE_FROZEN, 11);
+        assertFinds("the outcome is PAYEE_FROZEN and not APPLIED", check(100, 0));
+        limitsAfter.put(BOB, Limit.FROZEN);
+        assertEquals(List.of(), check(100, 0).examples());
+    }
+
     private void answer(int bank, Outcome outcome, long height) {
         answers.add(new Answers(bank, 0, 1, outcome.code(), height, 0, 0));
     }
 
     private Findings check(long alice, long bob, Posting... listed) {
-        var checker = new Checker(new OneEach(), new Transcript(answers, readings, 0, 0, 0), balances(10, 100, 0));
+        var checker = new Checker(
+                new OneEach(),
+                new Transcript(answers, readings, 0, 0, 0),
+                balances(10, 100, 0, limitsBefore),
+                balances(20, alice, bob, limitsAfter));
         List.of(listed).forEach(checker);
-        return checker.finish(balances(20, alice, bob));
+        return checker.finish();
     }
 
-    private static Balances balances(long height, long alice, long bob) {
-        return Balances.of(height, new long[] {BOB, ALICE}, new long[] {bob, alice}, 2);
+    private static Balances balances(long height, long alice, long bob, Map<Long, Limit> limits) {
+        return Balances.of(height, new long[] {BOB, ALICE}, new long[] {bob, alice}, 2)
+                .with(limits);
     }
 
     private static void assertFinds(String expected, Findings findings) {

@@ -81,6 +81,25 @@ class GatewayLivesTest {
     }
 
     @Test
+    void aWriterThatTakesOverAgainIsSafeFromATakeoverThatWasGivenUp() {
+        SimGateway writer = bank.gateway();
+        SimGateway spare = bank.addSpare();
+        var held = consortium
+                .network()
+                .hold(envelope -> envelope.isFrom(spare) && envelope.carries(ClientMessage.Submit.class));
+        bank.switchTo(spare);
+        consortium.runFor(ofSeconds(1));
+        consortium.network().drop(envelope -> envelope.isTo(spare));
+        bank.switchTo(writer);
+        consortium.runFor(ofSeconds(1));
+        held.end();
+        consortium.runFor(ofSeconds(2));
+
+        assertEquals(GatewayState.WRITING, writer.core().status().state());
+        consortium.awaitCertificate(alice.pay(bob, 10));
+    }
+
+    @Test
     void beforeItsOpeningAGatewaySaysPendingAndNeverRefusedOrNotFound() {
         consortium.voters().subList(0, 2).forEach(SimNode::kill);
         bank.gateway().restart();

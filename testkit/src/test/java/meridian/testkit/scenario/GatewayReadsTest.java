@@ -3,11 +3,14 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
@@ -117,6 +120,35 @@ class GatewayReadsTest {
         consortium.await("the read to end", read::isDone);
 
         assertTrue(read.isCompletedExceptionally());
+    }
+
+    @Test
+    void readsThatShareAQuestionEachGetTheirOwnAccountAndDoNotWaitForOneFromTheFuture() {
+        var doomed = bank.gateway().balance(alice.id(), consortium.height() + 1_000_000);
+        var reads = IntStream.range(0, 150)
+                .mapToObj(i -> bank.gateway().balance(bank.account(i).id(), 0))
+                .toList();
+        consortium.within(ofMillis(200)).await("the reads", () -> reads.stream().allMatch(Future::isDone));
+
+        for (int i = 0; i < reads.size(); i++)
+            assertEquals(bank.account(i).id(), reads.get(i).join().proof().account());
+        assertFalse(doomed.isDone());
+    }
+
+    @Test
+    void aBalanceFromAnotherHeightUnderAFreshCertificateProvesNothing() {
+        var recorded = new ArrayList<Finding>();
+        consortium.network().alter(envelope -> {
+            if (!(envelope.message() instanceof ClientMessage.Reply reply
+                    && reply.finding() instanceof Finding.Balance)) return List.of(envelope.message());
+            recorded.add(reply.finding());
+            return List.of(
+                    new ClientMessage.Reply(reply.id(), reply.handovers(), reply.anchor(), recorded.getFirst()), reply);
+        });
+        assertEquals(100, balanceOfAlice());
+        consortium.awaitCertificate(alice.pay(bob, 10));
+
+        assertEquals(90, balanceOfAlice());
     }
 
     @Test

@@ -4,6 +4,8 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
+import meridian.transport.loop.SocketLoop;
+import org.jspecify.annotations.Nullable;
 
 /// The I/O threads of a process, which any number of networks may share. Receivers check signatures on them, so each
 /// lane has its own, and so does the traffic with gateways: a vote waits for none of those.
@@ -11,7 +13,9 @@ public final class NetworkThreads implements AutoCloseable {
     private final IoThreads votes;
     private final IoThreads gateways;
     private final IoThreads data;
-    private final IoThreads bulk = new IoThreads("io-bulk", 1);
+    private final IoThreads bulk;
+    private final IoThreads queries;
+    private final @Nullable EventLoop urgent;
 
     /// Sized to this machine.
     public NetworkThreads() {
@@ -23,13 +27,32 @@ public final class NetworkThreads implements AutoCloseable {
         votes = new IoThreads("io-votes", width);
         gateways = new IoThreads("io-gateways", width);
         data = new IoThreads("io-data", 2 * width);
+        bulk = new IoThreads("io-bulk", 1);
+        queries = new IoThreads("io-queries", width);
+        urgent = null;
+    }
+
+    private NetworkThreads(NetworkThreads shared, EventLoop urgent) {
+        votes = shared.votes;
+        gateways = shared.gateways;
+        data = shared.data;
+        bulk = shared.bulk;
+        queries = shared.queries;
+        this.urgent = urgent;
+    }
+
+    /// The same threads, but with the lanes that a payment waits for on this loop. Only the original is closed.
+    public NetworkThreads withUrgentLanesOn(SocketLoop loop) {
+        return new NetworkThreads(this, loop.thread());
     }
 
     EventLoop next(Lane lane, boolean toGateway) {
+        if (urgent != null && (lane == Lane.VOTES || lane == Lane.DATA)) return urgent;
         return switch (lane) {
             case VOTES -> (toGateway ? gateways : votes).next();
             case DATA -> data.next();
             case BULK -> bulk.next();
+            case QUERIES -> queries.next();
         };
     }
 
@@ -40,6 +63,6 @@ public final class NetworkThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(gateways, votes, data, bulk).forEach(IoThreads::close);
+        List.of(gateways, votes, data, bulk, queries).forEach(IoThreads::close);
     }
 }

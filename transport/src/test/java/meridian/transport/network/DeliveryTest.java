@@ -36,7 +36,7 @@ class DeliveryTest {
         return new ClientMessage.Subscribe(number);
     }
 
-    private static Message onDataLane(long number) {
+    private static Message onQueriesLane(long number) {
         return new ClientMessage.Unavailable(number);
     }
 
@@ -65,11 +65,11 @@ class DeliveryTest {
         spare.send(A, onVotesLane(2));
         assertEquals(spare.self(), atA.next().from());
 
-        a.send(spare.self(), onDataLane(2));
-        a.send(writer.self(), onDataLane(1));
+        a.send(spare.self(), onQueriesLane(2));
+        a.send(writer.self(), onQueriesLane(1));
 
-        assertEquals(new Delivery(A, onDataLane(1)), atWriter.next());
-        assertEquals(new Delivery(A, onDataLane(2)), atSpare.next());
+        assertEquals(new Delivery(A, onQueriesLane(1)), atWriter.next());
+        assertEquals(new Delivery(A, onQueriesLane(2)), atSpare.next());
     }
 
     @Test
@@ -81,9 +81,9 @@ class DeliveryTest {
         gateway.update(sandbox.roster.with(new Node("b", 0, entry.identityKey(), null, entry.address(), false, false)));
         gateway.send(B, onVotesLane(1));
 
-        b.send(atB.next().from(), onDataLane(2));
+        b.send(atB.next().from(), onQueriesLane(2));
 
-        assertEquals(new Delivery(B, onDataLane(2)), atGateway.next());
+        assertEquals(new Delivery(B, onQueriesLane(2)), atGateway.next());
     }
 
     @Test
@@ -158,11 +158,11 @@ class DeliveryTest {
                 }
             });
             var a = sandbox.node(A, atA);
-            a.send(B, onDataLane(0));
+            a.send(B, onQueriesLane(0));
             await("the lane is open", () -> posted.get() == 1);
 
             try {
-                for (int i = 1; i < 100_000; i++) a.send(B, onDataLane(i));
+                for (int i = 1; i < 100_000; i++) a.send(B, onQueriesLane(i));
                 await("the backlog is full", () -> posted.get() > 3000);
                 a.send(B, onVotesLane(1));
                 assertEquals(onVotesLane(1), atB.next().message());
@@ -173,7 +173,7 @@ class DeliveryTest {
             }
             await(
                     "all that was sent is handled",
-                    () -> handled.get() + a.traffic(Lane.DATA).droppedMessages() == 100_000);
+                    () -> handled.get() + a.traffic(Lane.QUERIES).droppedMessages() == 100_000);
         }
     }
 }

@@ -22,6 +22,7 @@ import meridian.testkit.load.traffic.TransferFields;
 public final class Checker implements Consumer<Posting> {
     private final Traffic traffic;
     private final Balances opening;
+    private final Balances closing;
     private final Model model;
     private final BitSet[] answered;
     private final List<Answers> certified;
@@ -35,10 +36,12 @@ public final class Checker implements Consumer<Posting> {
     private long lastHeight;
     private int lastIndex = Integer.MAX_VALUE;
 
-    public Checker(Traffic traffic, Transcript transcript, Balances opening) {
+    /// @param closing at or above every height in the transcript
+    public Checker(Traffic traffic, Transcript transcript, Balances opening, Balances closing) {
+        this.closing = closing;
         this.traffic = traffic;
         this.opening = opening;
-        model = new Model(opening);
+        model = new Model(opening, closing);
         lastHeight = opening.height();
         answered = transcript.answered(traffic.banks());
         certified = transcript.answers().stream()
@@ -74,8 +77,7 @@ public final class Checker implements Consumer<Posting> {
         if (posting.applied()) model.move(posting.from(), posting.to(), posting.amount());
     }
 
-    /// Ends the check, with the balances at or above every height in the transcript
-    public Findings finish(Balances closing) {
+    public Findings finish() {
         replayThrough(Long.MAX_VALUE, 0);
         checkReadingsBelow(Long.MAX_VALUE);
         for (int slot = 0; slot < opening.accounts().size(); slot++) {
@@ -109,7 +111,7 @@ public final class Checker implements Consumer<Posting> {
         checkReadingsBelow(lastHeight);
         traffic.describe(answers.bank(), sequence, transfer);
         Outcome actual = Outcome.of((byte) answers.code());
-        Outcome expected = model.decide(transfer.from, transfer.to, transfer.amount);
+        Outcome expected = model.decide(transfer.from, transfer.to, transfer.amount, actual);
         if (actual != expected) {
             findings.add(() -> at(answers.height(), index) + " the outcome is " + actual + " and not " + expected);
         }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
@@ -47,20 +46,12 @@ public final class NodeExports {
 
     public Balances balances(long minHeight) throws InterruptedException {
         return fromAnyNode("its balances", node -> {
-            HttpResponse<InputStream> answer = open(node, "/v1/exports/balances?min_height=" + minHeight);
-            var keys = LongStream.builder();
-            var amounts = LongStream.builder();
-            readRows(answer, row -> {
-                int comma = row.indexOf(',');
-                keys.add(key(row.substring(0, comma)));
-                amounts.add(Amount.parseBalance(row.substring(comma + 1), spellings.decimals()));
-            });
+            HttpResponse<InputStream> answer = open(node, "/v1/exports/balances?limits=true&min_height=" + minHeight);
             long height = answer.headers().firstValueAsLong("Meridian-Height").orElseThrow();
-            return Balances.of(
-                    height,
-                    keys.build().toArray(),
-                    amounts.build().toArray(),
-                    spellings.banks().size());
+            try (InputStream csv = answer.body()) {
+                return new BalanceRows(this::bankIndex)
+                        .read(csv, height, spellings.banks().size());
+            }
         });
     }
 
@@ -90,13 +81,14 @@ public final class NodeExports {
                 cells[6].equals("applied"));
     }
 
-    /// Banks that were admitted after the genesis all count as one that the model does not follow.
     private long key(String account) {
-        return AccountId.parse(account, name -> {
-                    int index = spellings.bankIndex(name);
-                    return index < 0 ? spellings.banks().size() : index;
-                })
-                .key();
+        return AccountId.parse(account, this::bankIndex).key();
+    }
+
+    /// Banks that were admitted after the genesis all count as one that the model does not follow.
+    private int bankIndex(String name) {
+        int index = spellings.bankIndex(name);
+        return index < 0 ? spellings.banks().size() : index;
     }
 
     private HttpResponse<InputStream> open(Entry node, String path) throws InterruptedException {

@@ -16,7 +16,7 @@ import meridian.testkit.load.traffic.Transcript;
 /// Runs the banks that have a door on this host.
 public final class Driver {
     /// A transfer is handed over at most this long after it is due, and that counts as part of its wait.
-    private static final long TICK_NANOS = 1_000_000;
+    private static final long TICK_NANOS = 250_000;
 
     private static final double RATE_PER_THREAD = 200_000;
     private static final Duration POLL = Duration.ofMillis(10);

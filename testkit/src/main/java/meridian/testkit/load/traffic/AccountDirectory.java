@@ -2,9 +2,14 @@ package meridian.testkit.load.traffic;
 
 import java.util.Arrays;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 
 /// Which accounts exist. Each has a slot, counted from 0 in the order of the keys.
-public final class AccountDirectory {
+public final class AccountDirectory implements Writable {
+    private static final int MAX_ACCOUNTS = 1 << 30;
+
     private final long[] keys;
     private final int[] firstSlots;
     private final long[] firstKeys;
@@ -24,6 +29,26 @@ public final class AccountDirectory {
             if (countOf(bank) == 0) continue;
             firstKeys[bank] = keys[firstSlots[bank]];
             isGapless[bank] = keys[firstSlots[bank + 1] - 1] - firstKeys[bank] == countOf(bank) - 1;
+        }
+    }
+
+    public static AccountDirectory read(Reader in) {
+        int banks = in.u16();
+        var keys = new long[in.count(MAX_ACCOUNTS)];
+        for (int slot = 0; slot < keys.length; ) {
+            long key = in.i64();
+            for (int left = in.count(keys.length - slot); left > 0; left--) keys[slot++] = key++;
+        }
+        return new AccountDirectory(keys, banks);
+    }
+
+    /// As runs of consecutive keys.
+    @Override
+    public void write(Writer out) {
+        out.u16(banks()).u32(keys.length);
+        for (int first = 0, end = 0; first < keys.length; first = end) {
+            while (end < keys.length && keys[end] == keys[first] + (end - first)) end++;
+            out.i64(keys[first]).u32(end - first);
         }
     }
 

@@ -1,0 +1,129 @@
+package meridian.client.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.UnavailableException;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
+import meridian.protocol.message.Question;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.AccountProof;
+import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.vote.Commit;
+import org.jspecify.annotations.Nullable;
+
+/// Proven balances. Those that are wanted in one turn of the loop share a question, and their paths are checked on
+/// the thread that received them, so a bank's payments hardly notice its reads.
+final class Balances {
+    private static final int MAX_OPEN = 65_536;
+
+    private record Want(
+            AccountId account, long minHeight, long deadlineNanos, CompletableFuture<BalanceProof> future) {}
+
+    private final Loop loop;
+    private final Certificates certificates;
+    private final Queries queries;
+    private final List<Want> gathered = new ArrayList<>();
+    private int open;
+
+    Balances(Loop loop, Certificates certificates, Queries queries) {
+        this.loop = loop;
+        this.certificates = certificates;
+        this.queries = queries;
+    }
+
+    /// Turns a reply into a refusal unless each balance in it leads to its anchor. Every message from a node passes
+    /// through here before it reaches the loop.
+    static ClientMessage screen(ClientMessage message) {
+        if (!(message instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Balance(var proofs))) {
+            return message;
+        }
+        Commit commit = reply.anchor().commit();
+        return proofs.stream().allMatch(proof -> proof.isIn(commit))
+                ? reply
+                : new ClientMessage.Unavailable(reply.id());
+    }
+
+    CompletableFuture<BalanceProof> of(AccountId account, long minHeight, long deadlineNanos) {
+        if (open >= MAX_OPEN) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
+        open++;
+        var want = new Want(account, minHeight, deadlineNanos, new CompletableFuture<>());
+        // A height that may never come must not hold up the others.
+        if (minHeight > certificates.height()) ask(List.of(want));
+        else gather(want);
+        return want.future;
+    }
+
+    /// Those that have been asked fail with their questions.
+    void failGathered(String cause) {
+        var failed = List.copyOf(gathered);
+        gathered.clear();
+        open -= failed.size();
+        failed.forEach(want -> want.future.completeExceptionally(new UnavailableException(cause)));
+    }
+
+    private void gather(Want want) {
+        if (gathered.isEmpty()) loop.post(this::askGathered);
+        gathered.add(want);
+        if (gathered.size() == Question.Balance.MAX_ACCOUNTS) askGathered();
+    }
+
+    private void askGathered() {
+        if (gathered.isEmpty()) return;
+        var wants = List.copyOf(gathered);
+        gathered.clear();
+        ask(wants);
+    }
+
+    private void ask(List<Want> wants) {
+        long floor = certificates.height();
+        long deadlineNanos = wants.getFirst().deadlineNanos;
+        for (Want want : wants) {
+            floor = Math.max(floor, want.minHeight);
+            if (want.deadlineNanos - deadlineNanos < 0) deadlineNanos = want.deadlineNanos;
+        }
+        var question = new Question.Balance(wants.stream().map(Want::account).toList(), floor);
+        var _ = queries.ask(
+                        question,
+                        Nodes.Route.FOLLOWERS,
+                        deadlineNanos,
+                        (found, anchor) -> check(question, found, anchor))
+                .whenComplete((proofs, failure) -> {
+                    if (proofs != null) serve(wants, proofs);
+                    else giveUp(wants, failure);
+                });
+    }
+
+    /// The paths have passed [#screen].
+    private @Nullable List<BalanceProof> check(Question.Balance question, Finding finding, Anchor anchor) {
+        if (!(finding instanceof Finding.Balance(var proofs)) || anchor.commit().height() < question.minHeight())
+            return null;
+        if (!proofs.stream().map(AccountProof::account).toList().equals(question.accounts())) return null;
+        var handovers = certificates.handoversFor(anchor);
+        return proofs.stream()
+                .map(proof -> new BalanceProof(proof, anchor, handovers))
+                .toList();
+    }
+
+    private void serve(List<Want> wants, List<BalanceProof> proofs) {
+        open -= wants.size();
+        for (int i = 0; i < wants.size(); i++) wants.get(i).future.complete(proofs.get(i));
+    }
+
+    /// If the question only ran out of time, those who have more ask again.
+    private void giveUp(List<Want> wants, Throwable failure) {
+        long now = loop.nanoTime();
+        boolean timedOut = wants.stream().anyMatch(want -> want.deadlineNanos - now <= 0);
+        for (Want want : wants) {
+            if (timedOut && want.deadlineNanos - now > 0) {
+                gather(want);
+            } else {
+                open--;
+                want.future.completeExceptionally(failure);
+            }
+        }
+    }
+}

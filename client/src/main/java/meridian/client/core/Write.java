@@ -1,0 +1,26 @@
+package meridian.client.core;
+
+/// A submission on its way to the loop.
+record Write(Tenure tenure, Submission submission) implements Inbox.Call {
+    @Override
+    public int weight() {
+        return Math.max(1, submission.size());
+    }
+
+    @Override
+    public boolean isPatient() {
+        return true;
+    }
+
+    @Override
+    public void run() {
+        tenure.submit(submission);
+    }
+
+    /// Without a look at the index, an earlier attempt cannot be ruled out, so this is no refusal.
+    @Override
+    public void turnAway(String reason) {
+        submission.leaveRestPending(reason);
+        submission.future().complete(submission);
+    }
+}
