@@ -1,4 +1,5 @@
 package meridian.node;
+import meridian.node.hashing.VectorHashing;
 
 import java.util.function.BiFunction;
 import meridian.protocol.genesis.Genesis;
@@ -22,6 +23,7 @@ public final class NodeMain {
         Launch.serve(arguments, launch -> {
             NodeSettings settings = Preload.during(() -> NodeSettings.read(launch.settings()));
             JsonLog.install(settings.name());
+            VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             var _ = NodeProcess.start(
                     settings.withData(launch.dataOr(settings.data())),

@@ -24,6 +24,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+UseCompactObjectHeaders"));
         flags.addAll(kind == ProcessKind.WATCHER && !isRoomy() ? compact() : shortPauses());
+        if (kind != ProcessKind.GATEWAY) flags.add("--add-modules=jdk.incubator.vector");
         if (!isRoomy()) {
             int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? 2 : 8);
             flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Numbered parts that the caller and the common pool take in order. Unlike a parallel stream, it starts part 0 at
 /// once, so a long one belongs there, and it never waits for a thread that has yet to wake.
-final class SharedWork {
+public final class SharedWork {
     private final int parts;
     private final IntConsumer part;
     private final AtomicInteger next = new AtomicInteger();
@@ -24,7 +24,7 @@ final class SharedWork {
     }
 
     /// Returns when every part is done, and then throws what the first to fail threw.
-    static void run(int parts, IntConsumer part) {
+    public static void run(int parts, IntConsumer part) {
         if (parts == 0) return;
         var work = new SharedWork(parts, part);
         int helpers = Math.min(parts - 1, ForkJoinPool.getCommonPoolParallelism());

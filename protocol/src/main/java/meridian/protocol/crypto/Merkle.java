@@ -8,16 +8,18 @@ import java.util.List;
 /// a sibling moves up unchanged. The root does not fix the number of leaves, so whatever is signed must state it.
 public final class Merkle {
     public static final int MAX_PATH = 64;
+    private static final byte LEAF = 0;
+    public static final byte NODE = 1;
 
     private final List<byte[]> levels = new ArrayList<>();
 
     /// Builds the tree over leaf hashes that lie side by side, and keeps that array.
     public Merkle(byte[] leafHashes) {
-        var digest = Sha256.digest();
+        var hasher = Sha256.bulk();
         byte[] level = leafHashes;
         levels.add(level);
         while (level.length > Hash.BYTES) {
-            level = parents(digest, level);
+            level = parents(hasher, level);
             levels.add(level);
         }
     }
@@ -59,32 +61,34 @@ public final class Merkle {
     }
 
     public static Hash leaf(byte[] content) {
-        var hash = new byte[Hash.BYTES];
-        leafInto(Sha256.digest(), content, 0, content.length, hash, 0);
-        return Hash.at(hash, 0);
+        return hash(LEAF, content);
     }
 
-    public static void leafInto(MessageDigest digest, byte[] content, int offset, int length, byte[] target, int at) {
-        digest.update((byte) 0);
-        digest.update(content, offset, length);
-        Sha256.finishInto(digest, target, at);
+    /// Asks the hasher for a [#leaf].
+    public static void leafInto(BulkHasher hasher, byte[] content, int offset, int length, byte[] target, int at) {
+        hasher.add(LEAF, content, offset, length, target, at);
     }
 
     public static Hash parent(Hash left, Hash right) {
         var pair = new byte[2 * Hash.BYTES];
         left.copyTo(pair, 0);
         right.copyTo(pair, Hash.BYTES);
-        return Hash.at(parents(Sha256.digest(), pair), 0);
+        return hash(NODE, pair);
     }
 
-    private static byte[] parents(MessageDigest digest, byte[] level) {
+    public static Hash hash(byte prefix, byte[] content) {
+        MessageDigest digest = Sha256.digest();
+        digest.update(prefix);
+        return Hash.at(digest.digest(content), 0);
+    }
+
+    private static byte[] parents(BulkHasher hasher, byte[] level) {
         int nodes = level.length / Hash.BYTES;
         var parents = new byte[(nodes + 1) / 2 * Hash.BYTES];
         for (int pair = 0; pair < nodes / 2; pair++) {
-            digest.update((byte) 1);
-            digest.update(level, 2 * pair * Hash.BYTES, 2 * Hash.BYTES);
-            Sha256.finishInto(digest, parents, pair * Hash.BYTES);
+            hasher.add(NODE, level, 2 * pair * Hash.BYTES, 2 * Hash.BYTES, parents, pair * Hash.BYTES);
         }
+        hasher.flush();
         if (nodes % 2 == 1) {
             System.arraycopy(level, level.length - Hash.BYTES, parents, parents.length - Hash.BYTES, Hash.BYTES);
         }

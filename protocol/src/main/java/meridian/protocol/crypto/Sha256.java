@@ -1,4 +1,5 @@
 package meridian.protocol.crypto;
+import org.jspecify.annotations.Nullable;
 
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -9,6 +10,9 @@ import meridian.protocol.wire.Writer;
 /// The JDK's SHA-256, which is the fastest on short input.
 public final class Sha256 {
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::newDigest);
+
+    private static final ThreadLocal<BulkHasher> ONE_BY_ONE = ThreadLocal.withInitial(BulkHasher.OneByOne::new);
+    private static volatile ThreadLocal<BulkHasher> bulk = ONE_BY_ONE;
 
     private Sha256() {}
 
@@ -22,6 +26,18 @@ public final class Sha256 {
     /// This thread's digest, for hot loops. Finish it before calling other code that hashes.
     public static MessageDigest digest() {
         return DIGEST.get();
+    }
+
+    /// This thread's hasher for many messages.
+    public static BulkHasher bulk() {
+        return bulk.get();
+    }
+
+    /// Chooses what [#bulk] gives from now on, in the whole process. That changes no hash, only its cost.
+    ///
+    /// @param hashers null for the JDK's digest
+    public static void hashInBulkWith(@Nullable ThreadLocal<BulkHasher> hashers) {
+        bulk = hashers == null ? ONE_BY_ONE : hashers;
     }
 
     /// Finishes a digest without allocating.

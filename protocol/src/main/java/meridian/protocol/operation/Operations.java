@@ -30,15 +30,16 @@ public final class Operations {
     public static Merkle tree(byte[] packed, int count) {
         require(count > 0 && count <= packed.length / MIN_BYTES, "the operations do not match their count");
         var leaves = new byte[count * Hash.BYTES];
-        var digest = Sha256.digest();
+        var hasher = Sha256.bulk();
         var cursor = new OperationCursor(0, packed);
         boolean linked = false;
         for (int i = 0; i < count; i++) {
             require(cursor.next(), "the operations do not match their count");
             require(!linked || cursor.kind() == Kind.TRANSFER, "a transfer is linked to another kind of operation");
             linked = cursor.linked();
-            Merkle.leafInto(digest, packed, cursor.start(), cursor.end() - cursor.start(), leaves, i * Hash.BYTES);
+            Merkle.leafInto(hasher, packed, cursor.start(), cursor.end() - cursor.start(), leaves, i * Hash.BYTES);
         }
+        hasher.flush();
         require(cursor.end() == packed.length, "the operations do not match their count");
         require(!linked, "the last transfer is linked to nothing");
         return new Merkle(leaves);

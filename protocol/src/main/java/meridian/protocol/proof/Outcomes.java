@@ -34,10 +34,12 @@ public record Outcomes(Bytes codes) implements Writable {
     Merkle tree() {
         int groups = Math.ceilDiv(size(), GROUP);
         var leaves = new byte[groups * Hash.BYTES];
+        var hasher = Sha256.bulk();
         for (int group = 0; group < groups; group++) {
             int length = Math.min(GROUP, size() - group * GROUP);
-            Merkle.leafInto(Sha256.digest(), codes.array(), group * GROUP, length, leaves, group * Hash.BYTES);
+            Merkle.leafInto(hasher, codes.array(), group * GROUP, length, leaves, group * Hash.BYTES);
         }
+        hasher.flush();
         return new Merkle(leaves);
     }
 

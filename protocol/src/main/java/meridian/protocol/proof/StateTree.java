@@ -1,4 +1,6 @@
 package meridian.protocol.proof;
+import meridian.protocol.crypto.Merkle;
+import meridian.protocol.crypto.BulkHasher;
 
 import java.security.MessageDigest;
 import meridian.protocol.crypto.Hash;
@@ -22,11 +24,9 @@ public final class StateTree {
         return leaves == 0 ? 0 : (int) ((leaves - 1L) >> (level * ARITY_BITS)) + 1;
     }
 
-    /// Hashes four children that lie side by side.
-    public static void nodeInto(MessageDigest digest, byte[] children, int offset, byte[] target, int at) {
-        digest.update((byte) 1);
-        digest.update(children, offset, ARITY * Hash.BYTES);
-        Sha256.finishInto(digest, target, at);
+    /// Asks the hasher for the node over four children that lie side by side.
+    public static void nodeInto(BulkHasher hasher, byte[] children, int offset, byte[] target, int at) {
+        hasher.add(Merkle.NODE, children, offset, ARITY * Hash.BYTES, target, at);
     }
 
     /// Whether the path, which has three siblings for each level, leads from the leaf to the root.
@@ -41,8 +41,7 @@ public final class StateTree {
             for (int child = 0; child < ARITY; child++) {
                 (child == own ? node : siblings.next()).copyTo(children, child * Hash.BYTES);
             }
-            nodeInto(Sha256.digest(), children, 0, children, 0);
-            node = Hash.at(children, 0);
+            node = Merkle.hash(Merkle.NODE, children);
         }
         return node.equals(root.hash());
     }

@@ -29,8 +29,8 @@ final class BlockExecution {
     /// The hashed results, which need only a commit to be proofs.
     record Sealed(ResultsSummary summary, Merkle batchTree, FeedResults feeds) {}
 
-    /// Finding this many bytes' accounts takes about 0.1 ms, which pays for waking a thread.
-    private static final int BYTES_PER_PART = 16_000;
+    /// Finding this many bytes' accounts takes about 0.2 ms, which pays for waking a thread.
+    private static final int BYTES_PER_PART = 64_000;
 
     private static final int MAX_PARTS = 32;
 

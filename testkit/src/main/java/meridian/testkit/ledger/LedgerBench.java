@@ -2,164 +2,134 @@ package meridian.testkit.ledger;
 
 import com.google.auto.service.AutoService;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.SplittableRandom;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.node.hashing.VectorHashing;
+import meridian.node.platform.SharedWork;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
-import meridian.protocol.operation.AccountId;
-import meridian.protocol.operation.OperationsBuilder;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.roster.Parameters;
 import meridian.replica.ledger.ExecutedBlock;
+import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
-import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.Snapshot;
 import meridian.replica.ledger.StateAssembler;
+import meridian.testkit.load.traffic.Shape;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// Times the state machine alone. Payers and payees are uniform by default, which touches the most leaves and caches
-/// least.
+/// Times the state machine alone, with a node's own threads and hashing, on all the cores that it is given.
 @AutoService(Subcommand.class)
 @Command(name = "bench-ledger", description = "Times execution, hashing, snapshots and loading, with no cluster.")
 public final class LedgerBench implements Subcommand {
-    private static final int BANKS = 30;
-    private static final long BALANCE = 1_000_000_000;
-    /// Odd, so that multiplying by it permutes the account numbers.
-    private static final long SCATTER = 0x9E37_79B9_7F4BL;
-
-    /// Keeps popular accounts from sharing leaves.
-    private static final long PRIME = 2_654_435_761L;
+    private static final int SMALL_BLOCK = 250;
+    private static final int MAX_BLOCK = Limits.BLOCK_BYTES / Operations.TRANSFER_BYTES;
+    private static final int MAX_BLOCKS = 6_000;
+    private static final int OPENING_BLOCKS = 1_200;
 
     @Option(names = "--accounts", description = "Default: ${DEFAULT-VALUE}.")
-    long accounts = 15_000_000;
+    int accounts = 15_000_000;
 
-    @Option(names = "--threads", description = "Threads that hash. Default: ${DEFAULT-VALUE}.")
-    int threads = 8;
+    @Option(names = "--numbers", description = "dense (the default), sparse, colliding or misleading.")
+    Numbering numbering = Numbering.DENSE;
 
-    @Option(names = "--transfers", description = "Transfers timed for each size of block. Default: ${DEFAULT-VALUE}.")
-    int transfers = 1_500_000;
+    @Option(names = "--skew", description = "Zipf exponent of accounts; 0 is uniform. Default: ${DEFAULT-VALUE}.")
+    double skew = Shape.USUAL.skew();
 
-    @Option(names = "--sparse", description = "Scatter the account numbers over all 48 bits.")
-    boolean sparse;
+    @Option(names = "--blocks", split = ",", description = "Transfers in a block. Default: ${DEFAULT-VALUE}.")
+    List<Integer> sizes = List.of(SMALL_BLOCK, 6_000, 25_000);
 
-    @Option(names = "--skewed", description = "Use an account in proportion to 1/rank, as real traffic does.")
-    boolean skewed;
-
-    private final SplittableRandom random = new SplittableRandom();
+    @Option(names = "--transfers", description = "Transfers for each size of block. Default: ${DEFAULT-VALUE}.")
+    int transfers = 6_000_000;
 
     @Override
     public Integer call() {
-        if (accounts < BANKS || threads < 1 || transfers < 1) {
-            throw new CommandFailure("--accounts must be at least " + BANKS + ", and the other numbers at least 1");
+        if (accounts < BenchBlocks.BANKS || sizes.stream().anyMatch(size -> size < 1 || size > MAX_BLOCK)) {
+            throw new CommandFailure("give at least " + BenchBlocks.BANKS + " accounts, and blocks of 1 to " + MAX_BLOCK);
         }
-        try (var pool = new ForkJoinPool(threads)) {
-            // A parallel stream runs in the pool of the task that starts it.
-            pool.submit(() -> measure((parts, part) ->
-                            IntStream.range(0, parts).parallel().forEach(part)))
-                    .join();
+        VectorHashing.start();
+        var blocks = new BenchBlocks(accounts, numbering, skew);
+        Workbench bench = open(blocks.balances());
+        Ledger ledger = bench.ledger();
+        for (int size : sizes) time("execute", bench, transfers(blocks, bench, size), ledger::execute);
+        time("open accounts", bench, blocks.opens(bench, OPENING_BLOCKS, SMALL_BLOCK), ledger::execute);
+        ledger.snapshot().close();
+        long start = System.nanoTime();
+        try (Snapshot snapshot = ledger.snapshot()) {
+            report("second snapshot: %.2f ms pause", (System.nanoTime() - start) / 1e6);
+            time("execute, snapshot unread", bench, transfers(blocks, bench, SMALL_BLOCK), ledger::execute);
+            load(snapshot);
         }
+        // Last, because the state root that replay is told here is not the true one.
+        time("replay", bench, transfers(blocks, bench, SMALL_BLOCK), block -> ledger.replay(block, ledger.commit()));
         return 0;
     }
 
-    private void measure(Parallel parallel) {
-        long heapBefore = heapBytes();
-        Workbench bench = open(parallel);
-        report("memory", (heapBytes() - heapBefore) / 1e6, "MB");
-        Function<Block, ExecutedBlock> execute = bench.ledger()::execute;
-        for (int size : new int[] {30, 250, 6_000, 50_000}) time("execute", bench, size, execute);
-        bench.ledger().snapshot().close();
-        long start = System.nanoTime();
-        try (Snapshot snapshot = bench.ledger().snapshot()) {
-            report("second snapshot", (System.nanoTime() - start) / 1e6, "ms pause");
-            time("execute, snapshot unread", bench, 250, execute);
-            load(snapshot, parallel);
-        }
-        // Last, because the state root that replay is told here is not the true one.
-        time(
-                "replay",
-                bench,
-                250,
-                block -> bench.ledger().replay(block, bench.ledger().commit()));
+    private List<List<Batch>> transfers(BenchBlocks blocks, Workbench bench, int size) {
+        return blocks.transfers(bench, Math.clamp(transfers / size, 3, MAX_BLOCKS), size);
     }
 
-    private Workbench open(Parallel parallel) {
-        OpeningBalances balances = sparse ? sparseBalances() : OpeningBalances.generated(BANKS, accounts, BALANCE);
+    private static Workbench open(OpeningBalances balances) {
+        long heapBefore = heapBytes();
         long start = System.nanoTime();
-        var bench = new Workbench(random.nextLong(), BANKS, balances, Parameters.defaults(), parallel);
-        report("open from the genesis", (System.nanoTime() - start) / 1e9, "s");
+        var bench = new Workbench(1, BenchBlocks.BANKS, balances, Parameters.defaults(), SharedWork::run);
+        report("open from the genesis: %.2f s", (System.nanoTime() - start) / 1e9);
+        report("memory: %.0f MB", (heapBytes() - heapBefore) / 1e6);
         return bench;
     }
 
     /// The first third of the blocks warms up.
-    private void time(String name, Workbench bench, int size, Function<Block, ExecutedBlock> step) {
-        int blocks = Math.clamp(transfers / size, 1, 6_000);
+    private static void time(String name, Workbench bench, List<List<Batch>> blocks, Function<Block, ExecutedBlock> step) {
+        int first = blocks.size() / 3;
+        blocks.subList(0, first).forEach(batches -> step.apply(bench.block(batches, List.of())));
         var nanos = new Histogram(3);
-        for (int i = -blocks / 2; i < blocks; i++) {
-            Block block = bench.block(batches(bench, size), List.of());
+        long operationsBefore = bench.ledger().operationCount();
+        long cpuBefore = cpuNanos();
+        for (List<Batch> batches : blocks.subList(first, blocks.size())) {
+            Block block = bench.block(batches, List.of());
             long start = System.nanoTime();
             ExecutedBlock executed = step.apply(block);
-            if (i >= 0) nanos.recordValue(System.nanoTime() - start);
-            if (executed.proven().outcomes(0).get(0) != Outcome.APPLIED) throw new CommandFailure("a transfer failed");
+            nanos.recordValue(System.nanoTime() - start);
+            if (!batches.isEmpty()) requireSound(executed.proven().outcomes(0).get(0));
         }
-        report(String.format(
-                Locale.ROOT,
-                "%s, blocks of %d: p50 %.3f ms, p99 %.3f ms, %,.0f transfers/s",
+        double operations = (double) (bench.ledger().operationCount() - operationsBefore);
+        double perBlock = operations / nanos.getTotalCount();
+        report(
+                "%s, blocks of %.0f: p50 %.3f ms, p99 %.3f ms, %,.0f/s, %.2f us of CPU each",
                 name,
-                size,
+                perBlock,
                 nanos.getValueAtPercentile(50) / 1e6,
                 nanos.getValueAtPercentile(99) / 1e6,
-                size * 1e9 / nanos.getMean()));
+                perBlock * 1e9 / nanos.getMean(),
+                (cpuNanos() - cpuBefore) / 1e3 / operations);
     }
 
-    private void load(Snapshot snapshot, Parallel parallel) {
+    private static void requireSound(Outcome outcome) {
+        if (outcome != Outcome.APPLIED && outcome != Outcome.INSUFFICIENT_FUNDS) {
+            throw new CommandFailure("an operation was declined: " + outcome);
+        }
+    }
+
+    private static void load(Snapshot snapshot) {
         long start = System.nanoTime();
         var manifest = snapshot.manifest();
         var assembler = new StateAssembler(manifest);
-        parallel.run(manifest.chunkCount(), chunk -> assembler.accept(chunk, snapshot.takeChunk(chunk)));
-        assembler.finish(parallel);
-        report("read, check and load the snapshot", (System.nanoTime() - start) / 1e9, "s");
+        SharedWork.run(manifest.chunkCount(), chunk -> assembler.accept(chunk, snapshot.takeChunk(chunk)));
+        assembler.finish(SharedWork::run);
+        report("read, check and load the snapshot: %.2f s", (System.nanoTime() - start) / 1e9);
     }
 
-    private List<Batch> batches(Workbench bench, int size) {
-        var batches = new ArrayList<Batch>();
-        for (int bank = 0; bank < BANKS; bank++) {
-            int count = size / BANKS + (bank < size % BANKS ? 1 : 0);
-            var builder = new OperationsBuilder(bank, count);
-            for (int i = 0; i < count; i++) {
-                long payee = AccountId.key(random.nextInt(BANKS), anyNumber());
-                builder.transfer(random.nextLong(), random.nextLong(), anyNumber(), payee, 1 + random.nextInt(1000));
-            }
-            batches.add(bench.batch(bank, builder.packed(), count));
-        }
-        return batches;
-    }
-
-    private OpeningBalances sparseBalances() {
-        var builder = new OpeningBalances.Builder();
-        for (int bank = 0; bank < BANKS; bank++) {
-            for (long i = 1; i <= accounts / BANKS; i++) builder.add(new AccountId(bank, number(i)), BALANCE);
-        }
-        return builder.build();
-    }
-
-    private long anyNumber() {
-        long perBank = accounts / BANKS;
-        long rank = skewed ? (long) Math.pow(perBank + 1.0, random.nextDouble()) : random.nextLong(perBank);
-        return number(1 + rank * PRIME % perBank);
-    }
-
-    private long number(long ordinal) {
-        return sparse ? AccountId.numberOf(ordinal * SCATTER) : ordinal;
+    private static long cpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     }
 
     private static long heapBytes() {
@@ -167,12 +137,9 @@ public final class LedgerBench implements Subcommand {
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
-    private static void report(String measure, double value, String unit) {
-        report(String.format(Locale.ROOT, "%s: %.2f %s", measure, value, unit));
-    }
-
-    private static void report(String line) {
-        Terminal.out().println(line);
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static void report(String format, Object... values) {
+        Terminal.out().println(String.format(Locale.ROOT, format, values));
         Terminal.out().flush();
     }
 }

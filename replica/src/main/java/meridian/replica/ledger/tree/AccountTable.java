@@ -71,7 +71,8 @@ public final class AccountTable {
             int misses = 0;
             for (int i = 0; i < count; i++) {
                 if (holds(guesses[i], keys[from + i])) keys[from + i] = guesses[i];
-                else missed[misses++] = from + i;
+                else if (isCovered(keys[from + i])) missed[misses++] = from + i;
+                else keys[from + i] = NO_SLOT;
             }
             if (misses > 0) search(keys, missed, misses);
         }
@@ -160,13 +161,9 @@ public final class AccountTable {
     private void search(long[] keys, int[] positions, int count) {
         var wanted = new long[count];
         for (int i = 0; i < count; i++) wanted[i] = keys[positions[i]];
-        var leaves = new int[count];
-        directory.floorAll(wanted, 0, count, leaves);
-        for (int i = 0; i < count; i++) leaves[i] = Math.max(0, leaves[i]);
+        int[] leaves = directory.floorAll(wanted);
         tree.prefetch(leaves, 0, count);
-        for (int i = 0; i < count; i++) {
-            keys[positions[i]] = isCovered(wanted[i]) ? findIn(leaves[i], wanted[i]) : NO_SLOT;
-        }
+        for (int i = 0; i < count; i++) keys[positions[i]] = findIn(leaves[i], wanted[i]);
     }
 
     private long findIn(int leaf, long key) {

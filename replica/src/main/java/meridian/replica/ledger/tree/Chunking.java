@@ -33,12 +33,14 @@ public record Chunking(int recordBytes, int records, int level) {
         if (chunkRoots.isEmpty()) return Hash.ZERO;
         var nodes = new byte[(chunkRoots.size() + StateTree.ARITY) * Hash.BYTES];
         for (int i = 0; i < chunkRoots.size(); i++) chunkRoots.get(i).copyTo(nodes, i * Hash.BYTES);
+        var hasher = Sha256.bulk();
         for (int above = level + 1; above <= StateTree.depth(records); above++) {
             int width = StateTree.width(records, above);
             var parents = new byte[(width + StateTree.ARITY) * Hash.BYTES];
             for (int i = 0; i < width; i++) {
-                StateTree.nodeInto(Sha256.digest(), nodes, i * StateTree.ARITY * Hash.BYTES, parents, i * Hash.BYTES);
+                StateTree.nodeInto(hasher, nodes, i * StateTree.ARITY * Hash.BYTES, parents, i * Hash.BYTES);
             }
+            hasher.flush();
             nodes = parents;
         }
         return Hash.at(nodes, 0);

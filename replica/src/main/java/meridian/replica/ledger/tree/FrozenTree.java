@@ -79,7 +79,7 @@ public final class FrozenTree {
     }
 
     void preserve(int index) {
-        if (index >= chunking.records() || isPreserved(index)) return;
+        if (released || index >= chunking.records() || isPreserved(index)) return;
         int chunk = chunking.chunkOf(index);
         chunk(chunk).preserve(index, index - chunking.firstOf(chunk));
     }

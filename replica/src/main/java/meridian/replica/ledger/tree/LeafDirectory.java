@@ -1,107 +1,121 @@
 package meridian.replica.ledger.tree;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/// Finds the leaf whose range starts at or before a key. It is two levels of sorted arrays and hashes nothing, so no
-/// choice of account numbers makes it worse than a binary search. It is derived from the leaves, and not certified.
+/// Finds the leaf whose range starts at or before a key. It is a B+ tree and hashes nothing, so no choice of account
+/// numbers makes a search or an addition worse than logarithmic. It is derived from the leaves, and not certified.
+///
+/// Keys are those of real banks, and so are neither negative nor the largest `long`.
 final class LeafDirectory {
-    static final int NONE = -1;
+    private static final int FANOUT = 64;
+    private static final long UNUSED = Long.MAX_VALUE;
 
-    private static final int BLOCK_ENTRIES = 256;
+    /// Ascending keys, each with a leaf at the lowest level, and otherwise with the number of the node that starts there.
+    private static final class Node {
+        final long[] keys = new long[FANOUT];
+        final int[] values = new int[FANOUT];
+        int size;
 
-    /// Each block holds pairs: a range's first key, and its leaf.
-    private long[][] blocks = {new long[8]};
+        Node() {
+            Arrays.fill(keys, UNUSED);
+        }
 
-    private long[] firstKeys = {-1};
-    private int[] sizes = {1};
-    private int blockCount = 1;
+        int floor(long key) {
+            int position = 0;
+            for (int step = FANOUT / 2; step > 0; step >>= 1) position = advance(position, step, key);
+            return position;
+        }
+
+        /// One step of a binary search. A branch here would be mispredicted half the time.
+        int advance(int position, int step, long key) {
+            return position + (step & (int) ~((key - keys[position + step]) >> 63));
+        }
+
+        void insert(int position, long key, int value) {
+            System.arraycopy(keys, position, keys, position + 1, size - position);
+            System.arraycopy(values, position, values, position + 1, size++ - position);
+            keys[position] = key;
+            values[position] = value;
+        }
+    }
+
+    private final List<Node> nodes = new ArrayList<>();
+    private int root = addNode();
+    private int levels = 1;
+    private long highestKey = -1;
 
     /// Starts with an entry below every bank's keys, so that each of them has a floor.
     LeafDirectory() {
-        blocks[0][0] = -1;
-        blocks[0][1] = NONE;
+        nodes.get(root).insert(0, -1, -1);
     }
 
     int floor(long key) {
-        int block = blockOf(key);
-        return (int) blocks[block][2 * positionIn(block, key) + 1];
+        int found = root;
+        for (int level = 0; level < levels; level++) {
+            Node node = nodes.get(found);
+            found = node.values[node.floor(key)];
+        }
+        return found;
     }
 
-    /// Sets `leaves[i]` to the [#floor] of `keys[from + i]`, for `count` keys. One search is a chain of cache
-    /// misses; taking each step for all keys before the next lets the processor wait for them together.
-    void floorAll(long[] keys, int from, int count, int[] leaves) {
-        var block = new int[count];
-        for (int length = blockCount; length > 1; length -= length >> 1) {
-            int half = length >> 1;
-            for (int i = 0; i < block.length; i++)
-                block[i] += half & reached(firstKeys[block[i] + half], keys[from + i]);
-        }
-        var position = new int[block.length];
-        for (int step = BLOCK_ENTRIES / 2; step > 0; step >>= 1) {
-            for (int i = 0; i < block.length; i++) {
-                int probe = Math.min(position[i] + step, sizes[block[i]] - 1);
-                position[i] += (probe - position[i]) & reached(blocks[block[i]][2 * probe], keys[from + i]);
+    /// The [#floor] of each key. One search is a chain of cache misses; taking each step for all keys before the next
+    /// lets the processor wait for them together.
+    int[] floorAll(long[] keys) {
+        var found = new int[keys.length];
+        var at = new Node[keys.length];
+        Arrays.fill(found, root);
+        for (int level = 0; level < levels; level++) {
+            for (int i = 0; i < keys.length; i++) at[i] = nodes.get(found[i]);
+            Arrays.fill(found, 0);
+            for (int step = FANOUT / 2; step > 0; step >>= 1) {
+                for (int i = 0; i < keys.length; i++) found[i] = at[i].advance(found[i], step, keys[i]);
             }
+            for (int i = 0; i < keys.length; i++) found[i] = at[i].values[found[i]];
         }
-        for (int i = 0; i < block.length; i++) leaves[i] = (int) blocks[block[i]][2 * position[i] + 1];
+        return found;
     }
 
+    /// Splits each full node on its way down, so the one above always has room.
     void add(long firstKey, int leaf) {
-        int block = blockOf(firstKey);
-        int position = positionIn(block, firstKey) + 1;
-        if (sizes[block] == BLOCK_ENTRIES) {
-            // Loading adds in ascending order, and then leaves its blocks full.
-            boolean appending = block == blockCount - 1 && position == BLOCK_ENTRIES;
-            split(block, appending ? BLOCK_ENTRIES - 1 : BLOCK_ENTRIES / 2);
-            add(firstKey, leaf);
-            return;
+        // Loading adds in ascending order, and then leaves its nodes full.
+        int kept = firstKey > highestKey ? FANOUT - 1 : FANOUT / 2;
+        highestKey = Math.max(highestKey, firstKey);
+        if (nodes.get(root).size == FANOUT) addLevel();
+        Node node = nodes.get(root);
+        for (int level = 1; level < levels; level++) {
+            int position = node.floor(firstKey);
+            if (nodes.get(node.values[position]).size == FANOUT) {
+                splitChild(node, position, kept);
+                position = node.floor(firstKey);
+            }
+            node = nodes.get(node.values[position]);
         }
-        if (2 * sizes[block] == blocks[block].length) blocks[block] = Arrays.copyOf(blocks[block], 4 * sizes[block]);
-        long[] pairs = blocks[block];
-        System.arraycopy(pairs, 2 * position, pairs, 2 * position + 2, 2 * (sizes[block]++ - position));
-        pairs[2 * position] = firstKey;
-        pairs[2 * position + 1] = leaf;
+        node.insert(node.floor(firstKey) + 1, firstKey, leaf);
     }
 
-    private int blockOf(long key) {
-        int low = 0;
-        for (int length = blockCount; length > 1; length -= length >> 1) {
-            int middle = low + (length >> 1);
-            low = firstKeys[middle] <= key ? middle : low;
-        }
-        return low;
+    private void addLevel() {
+        int below = root;
+        root = addNode();
+        nodes.get(root).insert(0, -1, below);
+        levels++;
     }
 
-    private int positionIn(int block, long key) {
-        long[] pairs = blocks[block];
-        int low = 0;
-        for (int length = sizes[block]; length > 1; length -= length >> 1) {
-            int middle = low + (length >> 1);
-            low = pairs[2 * middle] <= key ? middle : low;
-        }
-        return low;
+    private void splitChild(Node parent, int position, int kept) {
+        Node lower = nodes.get(parent.values[position]);
+        int number = addNode();
+        Node upper = nodes.get(number);
+        upper.size = FANOUT - kept;
+        System.arraycopy(lower.keys, kept, upper.keys, 0, upper.size);
+        System.arraycopy(lower.values, kept, upper.values, 0, upper.size);
+        Arrays.fill(lower.keys, kept, FANOUT, UNUSED);
+        lower.size = kept;
+        parent.insert(position + 1, upper.keys[0], number);
     }
 
-    /// All ones if `bound <= key`, else zero. A branch here would be mispredicted half the time. The difference
-    /// overflows only for keys of no bank, whose leaf is never used.
-    private static int reached(long bound, long key) {
-        return (int) ~((key - bound) >> 63);
-    }
-
-    private void split(int block, int kept) {
-        if (blockCount == blocks.length) {
-            blocks = Arrays.copyOf(blocks, 2 * blockCount);
-            firstKeys = Arrays.copyOf(firstKeys, 2 * blockCount);
-            sizes = Arrays.copyOf(sizes, 2 * blockCount);
-        }
-        int next = block + 1;
-        int moved = blockCount++ - next;
-        System.arraycopy(blocks, next, blocks, next + 1, moved);
-        System.arraycopy(firstKeys, next, firstKeys, next + 1, moved);
-        System.arraycopy(sizes, next, sizes, next + 1, moved);
-        blocks[next] = Arrays.copyOfRange(blocks[block], 2 * kept, 2 * (kept + BLOCK_ENTRIES));
-        firstKeys[next] = blocks[next][0];
-        sizes[next] = sizes[block] - kept;
-        sizes[block] = kept;
+    private int addNode() {
+        nodes.add(new Node());
+        return nodes.size() - 1;
     }
 }

@@ -1,4 +1,5 @@
 package meridian.replica.ledger.tree;
+import meridian.protocol.crypto.BulkHasher;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -21,10 +22,9 @@ public final class RecordTree {
     private final int recordBytes;
     private final Pages records;
     private final List<Pages> levels = new ArrayList<>();
-    private final BitSet changed = new BitSet();
+    private final ChangedRecords changed = new ChangedRecords();
     private final List<FrozenTree> frozen = new ArrayList<>();
     private int size;
-    private int changedCount;
 
     public RecordTree(int recordBytes) {
         this.recordBytes = recordBytes;
@@ -36,6 +36,7 @@ public final class RecordTree {
         var tree = new RecordTree(chunking.recordBytes());
         tree.size = chunking.records();
         tree.records.reserve(tree.size);
+        tree.changed.reserve(tree.size);
         tree.reserveLevels(StateTree.depth(tree.size));
         return tree;
     }
@@ -59,11 +60,8 @@ public final class RecordTree {
 
     /// Like [#page], for a caller that is about to change the record.
     public byte[] edit(int index) {
-        if (!changed.get(index)) {
-            changed.set(index);
-            changedCount++;
-            preserve(index);
-        }
+        changed.add(index);
+        preserve(index);
         return records.page(index);
     }
 
@@ -76,6 +74,7 @@ public final class RecordTree {
     /// Adds a record of zeros, and returns its index.
     public int append() {
         records.reserve(++size);
+        changed.reserve(size);
         edit(size - 1);
         return size - 1;
     }
@@ -86,21 +85,14 @@ public final class RecordTree {
 
     /// Takes the changes so far, to be hashed in parts. Nothing else may use the tree until that has finished.
     public Rehash beginRehash() {
-        var indexes = new int[changedCount];
-        for (int i = 0, next = -1; i < indexes.length; i++) {
-            next = changed.nextSetBit(next + 1);
-            indexes[i] = next;
-        }
-        changed.clear();
-        changedCount = 0;
         frozen.removeIf(FrozenTree::isReleased);
         reserveLevels(StateTree.depth(size));
-        return new Rehash(this, indexes);
+        return new Rehash(this, changed.drain());
     }
 
     /// The root, after hashing any changes on this thread.
     public TreeRoot root() {
-        if (changedCount > 0) beginRehash().runHere();
+        if (!changed.isEmpty()) beginRehash().runHere();
         return new TreeRoot(size, size == 0 ? Hash.ZERO : node(StateTree.depth(size), 0));
     }
 
@@ -150,7 +142,7 @@ public final class RecordTree {
     }
 
     void hashRecords(int[] indexes, int from, int to) {
-        MessageDigest digest = Sha256.digest();
+        BulkHasher hasher = Sha256.bulk();
         Pages leaves = levels.getFirst();
         for (int i = from; i < to; i++) {
             if ((i - from) % PREFETCHED == 0) {
@@ -158,14 +150,15 @@ public final class RecordTree {
                 leaves.prefetch(indexes, i, Math.min(to, i + PREFETCHED), 1);
             }
             int index = indexes[i];
-            Merkle.leafInto(digest, page(index), offset(index), recordBytes, leaves.page(index), leaves.offset(index));
+            Merkle.leafInto(hasher, page(index), offset(index), recordBytes, leaves.page(index), leaves.offset(index));
         }
+        hasher.flush();
     }
 
     /// Hashes all that lies above the ascending nodes `[from, to)` of one level, up to `topLevel`. Leaves the nodes
     /// of that level in their place, and returns where they end.
     int hashAncestors(int[] nodes, int from, int to, int level, int topLevel) {
-        MessageDigest digest = Sha256.digest();
+        BulkHasher hasher = Sha256.bulk();
         int end = to;
         for (int above = level + 1; above <= topLevel; above++) {
             end = toParents(nodes, from, end);
@@ -177,12 +170,13 @@ public final class RecordTree {
                 }
                 int child = nodes[i] * StateTree.ARITY;
                 StateTree.nodeInto(
-                        digest,
+                        hasher,
                         children.page(child),
                         children.offset(child),
                         parents.page(nodes[i]),
                         parents.offset(nodes[i]));
             }
+            hasher.flush();
         }
         return end;
     }

@@ -4,10 +4,10 @@ import meridian.protocol.proof.StateTree;
 
 /// The hashing of a tree's changed records, cut into parts that share no node and so need no locks.
 public final class Rehash {
-    /// A part is then about 0.1 ms of work, which pays for waking a thread.
-    private static final int MIN_RECORDS_PER_PART = 64;
+    /// A part is then about 0.3 ms of work. Less would not pay for waking a thread, and for the cache that it lacks.
+    private static final int MIN_RECORDS_PER_PART = 512;
 
-    private static final int MAX_PARTS = 64;
+    private static final int MAX_PARTS = 32;
     /// The levels that [#finish] hashes alone: at most 85 nodes.
     private static final int TOP_LEVELS = 4;
 

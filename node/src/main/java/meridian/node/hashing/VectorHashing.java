@@ -1,0 +1,75 @@
+package meridian.node.hashing;
+
+import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.INFO;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import meridian.protocol.crypto.BulkHasher;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+
+/// Races the [LaneHasher] against the JDK's digest in the background, and has the process use it while it wins with
+/// the same hashes. Vector code is very slow until the optimising compiler has reached it, and stays slow on some
+/// processors, so no block may wait to find out. The races also warm that code up, and keep it warm.
+public final class VectorHashing {
+    private static final System.Logger LOG = System.getLogger(VectorHashing.class.getName());
+    private static final Duration PAUSE_WHILE_BEHIND = Duration.ofMillis(4);
+    private static final Duration PAUSE_WHILE_AHEAD = Duration.ofSeconds(10);
+    /// A few minutes' worth, which is enough for the compiler on a crowded host.
+    private static final int MAX_LOSSES_IN_A_ROW = 40_000;
+
+    private static final int MESSAGE_BYTES = 128;
+    private static final int HEATS = 2;
+
+    private final BulkHasher lanes = new LaneHasher();
+    private final BulkHasher oneByOne = new BulkHasher.OneByOne();
+    private final ThreadLocal<BulkHasher> lanesOfThread = ThreadLocal.withInitial(LaneHasher::new);
+    private final SplittableRandom random = new SplittableRandom();
+    private final byte[] messages = new byte[Compression.LANES * MESSAGE_BYTES];
+    private final byte[] expected = new byte[Compression.LANES * Hash.BYTES];
+    private final byte[] actual = new byte[expected.length];
+
+    private VectorHashing() {}
+
+    /// Does nothing unless the processor has vectors of 512 bits, and the JVM was started with `--add-modules=jdk.incubator.vector`.
+    public static void start() {
+        if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) return;
+        Thread.ofPlatform().name("hash-race").daemon().start(() -> {
+ if (Compression.isNative()) new VectorHashing().race();
+});
+    }
+
+    private void race() {
+        boolean hasWon = false;
+        for (int losses = 0; losses < MAX_LOSSES_IN_A_ROW; ) {
+            random.nextBytes(messages);
+            boolean wins = bestNanos(lanes, actual) < bestNanos(oneByOne, expected);
+            if (!Arrays.equals(actual, expected)) {
+                Sha256.hashInBulkWith(null);
+                LOG.log(ERROR, "vector hashing gave a wrong hash, so it is switched off");
+                return;
+            }
+            Sha256.hashInBulkWith(wins ? lanesOfThread : null);
+            if (wins && !hasWon) LOG.log(INFO, "hashing trees on {0} vector lanes", Compression.LANES);
+            hasWon |= wins;
+            losses = wins ? 0 : losses + 1;
+            LockSupport.parkNanos((wins ? PAUSE_WHILE_AHEAD : PAUSE_WHILE_BEHIND).toNanos());
+        }
+    }
+
+    private long bestNanos(BulkHasher hasher, byte[] hashes) {
+        long best = Long.MAX_VALUE;
+        for (int heat = 0; heat < HEATS; heat++) {
+            long start = System.nanoTime();
+            for (int i = 0; i < Compression.LANES; i++) {
+                hasher.add((byte) i, messages, i * MESSAGE_BYTES, MESSAGE_BYTES, hashes, i * Hash.BYTES);
+            }
+            hasher.flush();
+            best = Math.min(best, System.nanoTime() - start);
+        }
+        return best;
+    }
+}

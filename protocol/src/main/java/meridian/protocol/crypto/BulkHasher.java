@@ -1,0 +1,27 @@
+package meridian.protocol.crypto;
+
+import java.security.MessageDigest;
+
+/// SHA-256 of many short messages that do not depend on each other, such as one level of a tree. A processor with wide
+/// vectors can hash them side by side. Get one from [Sha256#bulk].
+public interface BulkHasher {
+    /// Asks for the hash of `prefix` followed by `length` bytes. It is at `target[at]` after [#flush] at the latest.
+    void add(byte prefix, byte[] source, int offset, int length, byte[] target, int at);
+
+    void flush();
+
+    /// Hashes each message at once, with the JDK's digest.
+    final class OneByOne implements BulkHasher {
+        private final MessageDigest digest = Sha256.newDigest();
+
+        @Override
+        public void add(byte prefix, byte[] source, int offset, int length, byte[] target, int at) {
+            digest.update(prefix);
+            digest.update(source, offset, length);
+            Sha256.finishInto(digest, target, at);
+        }
+
+        @Override
+        public void flush() {}
+    }
+}
