@@ -1,7 +1,7 @@
 package meridian.node;
-import meridian.node.hashing.VectorHashing;
 
 import java.util.function.BiFunction;
+import meridian.node.hashing.VectorHashing;
 import meridian.protocol.genesis.Genesis;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.JsonLog;

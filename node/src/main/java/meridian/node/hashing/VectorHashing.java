@@ -34,12 +34,13 @@ public final class VectorHashing {
 
     private VectorHashing() {}
 
-    /// Does nothing unless the processor has vectors of 512 bits, and the JVM was started with `--add-modules=jdk.incubator.vector`.
+    /// Does nothing unless the processor has vectors of 512 bits, and the JVM was started with
+    /// `--add-modules=jdk.incubator.vector`.
     public static void start() {
         if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) return;
         Thread.ofPlatform().name("hash-race").daemon().start(() -> {
- if (Compression.isNative()) new VectorHashing().race();
-});
+            if (Compression.isNative()) new VectorHashing().race();
+        });
     }
 
     private void race() {

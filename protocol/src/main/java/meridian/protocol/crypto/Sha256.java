@@ -1,11 +1,11 @@
 package meridian.protocol.crypto;
-import org.jspecify.annotations.Nullable;
 
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// The JDK's SHA-256, which is the fastest on short input.
 public final class Sha256 {

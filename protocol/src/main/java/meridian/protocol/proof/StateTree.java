@@ -1,10 +1,8 @@
 package meridian.protocol.proof;
-import meridian.protocol.crypto.Merkle;
-import meridian.protocol.crypto.BulkHasher;
 
-import java.security.MessageDigest;
+import meridian.protocol.crypto.BulkHasher;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.crypto.Sha256;
+import meridian.protocol.crypto.Merkle;
 
 /// The shape of the trees over the state's records. Leaves are hashed as in [Merkle]. Every node has four children,
 /// those past the last leaf are zero, and the tree is no deeper than its leaves need.

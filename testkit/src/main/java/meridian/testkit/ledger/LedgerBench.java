@@ -54,7 +54,8 @@ public final class LedgerBench implements Subcommand {
     @Override
     public Integer call() {
         if (accounts < BenchBlocks.BANKS || sizes.stream().anyMatch(size -> size < 1 || size > MAX_BLOCK)) {
-            throw new CommandFailure("give at least " + BenchBlocks.BANKS + " accounts, and blocks of 1 to " + MAX_BLOCK);
+            throw new CommandFailure(
+                    "give at least " + BenchBlocks.BANKS + " accounts, and blocks of 1 to " + MAX_BLOCK);
         }
         VectorHashing.start();
         var blocks = new BenchBlocks(accounts, numbering, skew);
@@ -88,9 +89,10 @@ public final class LedgerBench implements Subcommand {
     }
 
     /// The first third of the blocks warms up.
-    private static void time(String name, Workbench bench, List<List<Batch>> blocks, Function<Block, ExecutedBlock> step) {
+    private static void time(
+            String name, Workbench bench, List<List<Batch>> blocks, Function<Block, ExecutedBlock> step) {
         int first = blocks.size() / 3;
-        blocks.subList(0, first).forEach(batches -> step.apply(bench.block(batches, List.of())));
+        for (List<Batch> batches : blocks.subList(0, first)) requireSound(step.apply(bench.block(batches, List.of())));
         var nanos = new Histogram(3);
         long operationsBefore = bench.ledger().operationCount();
         long cpuBefore = cpuNanos();
@@ -99,7 +101,7 @@ public final class LedgerBench implements Subcommand {
             long start = System.nanoTime();
             ExecutedBlock executed = step.apply(block);
             nanos.recordValue(System.nanoTime() - start);
-            if (!batches.isEmpty()) requireSound(executed.proven().outcomes(0).get(0));
+            requireSound(executed);
         }
         double operations = (double) (bench.ledger().operationCount() - operationsBefore);
         double perBlock = operations / nanos.getTotalCount();
@@ -113,7 +115,9 @@ public final class LedgerBench implements Subcommand {
                 (cpuNanos() - cpuBefore) / 1e3 / operations);
     }
 
-    private static void requireSound(Outcome outcome) {
+    private static void requireSound(ExecutedBlock executed) {
+        if (executed.batchResults().isEmpty()) return;
+        Outcome outcome = executed.proven().outcomes(0).get(0);
         if (outcome != Outcome.APPLIED && outcome != Outcome.INSUFFICIENT_FUNDS) {
             throw new CommandFailure("an operation was declined: " + outcome);
         }
@@ -129,7 +133,11 @@ public final class LedgerBench implements Subcommand {
     }
 
     private static long cpuNanos() {
-        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
     }
 
     private static long heapBytes() {

@@ -12,7 +12,8 @@ final class LeafDirectory {
     private static final int FANOUT = 64;
     private static final long UNUSED = Long.MAX_VALUE;
 
-    /// Ascending keys, each with a leaf at the lowest level, and otherwise with the number of the node that starts there.
+    /// Ascending keys, each with a leaf at the lowest level, and otherwise with the number of the node that starts
+    /// there.
     private static final class Node {
         final long[] keys = new long[FANOUT];
         final int[] values = new int[FANOUT];

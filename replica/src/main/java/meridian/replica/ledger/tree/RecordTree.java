@@ -1,12 +1,10 @@
 package meridian.replica.ledger.tree;
-import meridian.protocol.crypto.BulkHasher;
 
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.protocol.crypto.BulkHasher;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
 import meridian.protocol.crypto.Sha256;
