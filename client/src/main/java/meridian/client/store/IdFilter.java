@@ -16,11 +16,9 @@ final class IdFilter {
     private static final int MOST_WORDS =
             Math.clamp(Runtime.getRuntime().maxMemory() / 8 / Long.BYTES, LEAST_WORDS, 1 << 25);
 
-    private final long seed;
     private final long[] words;
 
-    IdFilter(long seed, long ids) {
-        this.seed = seed;
+    IdFilter(long ids) {
         words = new long[Math.clamp(ids * BITS_WHEN_BUILT / Long.SIZE, LEAST_WORDS, MOST_WORDS)];
     }
 
@@ -28,13 +26,12 @@ final class IdFilter {
         return words.length < MOST_WORDS && ids * BITS_WHEN_FULL > (long) words.length * Long.SIZE;
     }
 
-    void add(long high, long low) {
-        long hash = IdHash.of(seed, high, low);
+    /// Takes an [IdHash].
+    void add(long hash) {
         var _ = (long) WORDS.getAndBitwiseOr(words, wordOf(hash), bitsOf(hash));
     }
 
-    boolean mayHold(long high, long low) {
-        long hash = IdHash.of(seed, high, low);
+    boolean mayHold(long hash) {
         long bits = bitsOf(hash);
         return ((long) WORDS.getAcquire(words, wordOf(hash)) & bits) == bits;
     }

@@ -9,6 +9,7 @@ import meridian.client.core.GatewayStore.Addition;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.client.core.GatewayStore.Entry;
 import meridian.client.core.GatewayStore.Marker;
+import meridian.client.core.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.wire.MalformedException;
@@ -37,6 +38,8 @@ final class IdTable implements AutoCloseable {
     private final ReadOptions readOptions = new ReadOptions();
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final WriteBatch pending = new WriteBatch();
+    private final HashLog log = new HashLog();
+    private final long salt;
     private final IdRecords forFinding;
     private final IdRecords forWriting;
     private volatile IndexSummary summary;
@@ -53,9 +56,10 @@ final class IdTable implements AutoCloseable {
     private IdTable(RocksDB database, IndexSummary summary) {
         this.database = database;
         this.summary = summary;
-        forFinding = new IdRecords(summary.salt());
-        forWriting = new IdRecords(summary.salt());
-        if (summary.ids() == 0) filter = new IdFilter(summary.salt(), 0);
+        salt = summary.salt();
+        forFinding = new IdRecords(salt);
+        forWriting = new IdRecords(salt);
+        if (summary.ids() == 0) filter = new IdFilter(0);
     }
 
     /// Opens the table in a folder, or makes an empty one for this ledger and bank.
@@ -112,8 +116,9 @@ final class IdTable implements AutoCloseable {
         boolean allNew = additions.stream().allMatch(Addition::allNew);
         int count =
                 additions.stream().mapToInt(added -> added.outcomes().length).sum();
-        var firsts = new FirstIds(summary.salt(), allNew ? 0 : count);
+        var firsts = new FirstIds(salt, allNew ? 0 : count);
         pending.clear();
+        log.begin(count);
         for (Addition addition : additions) {
             var operation = new OperationCursor(summary.bank(), addition.operations());
             for (int i = 0; operation.next(); i++) {
@@ -122,11 +127,12 @@ final class IdTable implements AutoCloseable {
                 // Only a bank that signs batches by hand repeats an id, and its first outcome stands.
                 if (!allNew && (!firsts.add(high, low) || (mayHold(high, low) && load(forWriting, high, low))))
                     continue;
-                remember(high, low);
+                remember(IdHash.of(salt, high, low));
                 pending.put(forWriting.key(high, low), forWriting.record(addition, i, operation));
                 ids++;
             }
         }
+        log.appendTo(pending, summary.ids());
         IndexSummary next = summary.with(ids, additions.getLast().marker());
         pending.put(IndexSummary.KEY, next.encoded());
         database.write(writeOptions, pending);
@@ -161,17 +167,18 @@ final class IdTable implements AutoCloseable {
 
     private boolean mayHold(long high, long low) {
         IdFilter current = filter;
-        return current == null || current.mayHold(high, low);
+        return current == null || current.mayHold(IdHash.of(salt, high, low));
     }
 
     private boolean load(IdRecords records, long high, long low) throws RocksDBException {
         return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
     }
 
-    private void remember(long high, long low) {
+    private void remember(long hash) {
+        log.add(hash);
         IdFilter current = filter;
-        if (current != null) current.add(high, low);
-        if (nextFilter != null && !nextFilter.equals(current)) nextFilter.add(high, low);
+        if (current != null) current.add(hash);
+        if (nextFilter != null && !nextFilter.equals(current)) nextFilter.add(hash);
     }
 
     /// The scan sees all that was written before it, and [#remember] adds all that comes after.
@@ -181,14 +188,17 @@ final class IdTable implements AutoCloseable {
         long expected = summary.ids();
         if (building || (current != null && !current.isOutgrown(expected))) return;
         if (builder != null) Threads.join(builder);
-        var next = new IdFilter(summary.salt(), expected);
+        var next = new IdFilter(expected);
         nextFilter = next;
         var options = new ReadOptions().setFillCache(false);
         RocksIterator ids = database.newIterator(options);
         builder = Thread.ofPlatform().name("id-filter").daemon().start(() -> {
             try (options;
                     ids) {
-                long found = scan(ids, () -> !closing, next::add);
+                long found = HashLog.replay(ids, () -> !closing, next);
+                // The log only saves time. The ids themselves say whether the index is whole.
+                if (found != expected)
+                    found = scan(ids, () -> !closing, (high, low) -> next.add(IdHash.of(salt, high, low)));
                 if (found == expected) filter = next;
                 else if (!closing)
                     damage = new DamagedIndexException("it has " + found + " of " + expected + " ids", null);

@@ -15,6 +15,7 @@ import meridian.client.core.GatewayStore.Addition;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.client.core.GatewayStore.Entry;
 import meridian.client.core.GatewayStore.Marker;
+import meridian.client.core.IdHash;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationsBuilder;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStoreTest {
     private static final Hash LEDGER = new Hash(1, 2, 3, 4);
@@ -82,6 +85,27 @@ class RocksStoreTest {
                 for (long id = BATCH; id < (batch + 1L) * BATCH; id += 97) assertKnown(store, id);
                 assertNull(find(store, (batch + 1L) * BATCH, 1));
             }
+        }
+    }
+
+    @Test
+    void theFilterThatIsBuiltFromTheLogMissesNoId() throws RocksDBException {
+        try (var store = open(data)) {
+            fill(store, 1, 5);
+        }
+        try (var database = RocksDB.openReadOnly(
+                        resources.options(), data.resolve("index").toString());
+                var records = database.newIterator()) {
+            long salt = requireNonNull(IdTable.summaryOf(database)).salt();
+            var filter = new IdFilter(5 * BATCH);
+
+            assertEquals(5 * BATCH, HashLog.replay(records, () -> true, filter));
+            assertEquals(
+                    5 * BATCH,
+                    IdTable.scan(
+                            records,
+                            () -> true,
+                            (high, low) -> assertTrue(filter.mayHold(IdHash.of(salt, high, low)))));
         }
     }
 

@@ -1,5 +1,7 @@
 package meridian.testkit.load.drive;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,7 +13,9 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.net.URI;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -27,12 +31,17 @@ final class HttpConnections {
     private static final int SILENCE_SECONDS = 20;
     private static final long REDIAL_AFTER_NANOS = 100_000_000;
 
+    /// A handshake costs as much as a hundred requests. Without this limit one pause sets off thousands of them, and
+    /// they prolong it.
+    private static final int MAX_DIALLING = 4;
+
     private final IoThreads threads;
     private final URI server;
     private final @Nullable SslContext tls;
     private final int limit;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
     private final AtomicInteger busy = new AtomicInteger();
+    private final AtomicInteger dialling = new AtomicInteger();
     private volatile long redialNanos = System.nanoTime();
 
     HttpConnections(IoThreads threads, URI server, @Nullable SslContext tls, int limit) {
@@ -43,7 +52,8 @@ final class HttpConnections {
     }
 
     boolean isFree() {
-        return busy.get() < limit && System.nanoTime() - redialNanos >= 0;
+        return !idle.isEmpty()
+                || (busy.get() < limit && dialling.get() < MAX_DIALLING && System.nanoTime() - redialNanos >= 0);
     }
 
     /// Calls `listener` once, on a socket thread, with null if no response came. The response is valid in that call.
@@ -57,16 +67,24 @@ final class HttpConnections {
         private final ChannelFuture connected;
         private @Nullable Consumer<@Nullable FullHttpResponse> waiting;
 
+        private long sentNanos;
+
         Connection() {
+            dialling.incrementAndGet();
             Bootstrap dialler = IoThreads.dialler(threads.next(), this::setUp);
             connected = dialler.connect(server.getHost(), server.getPort());
+            connected.addListener(_ -> {
+                SslHandler handshake = connected.channel().pipeline().get(SslHandler.class);
+                if (handshake == null || !connected.isSuccess()) dialling.decrementAndGet();
+                else handshake.handshakeFuture().addListener(_ -> dialling.decrementAndGet());
+            });
         }
 
         private void setUp(Channel channel) {
             if (tls != null) {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc(), server.getHost(), server.getPort()));
             }
-            channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS), new HttpClientCodec());
+            channel.pipeline().addLast(new IdleStateHandler(SILENCE_SECONDS, 0, 0), new HttpClientCodec());
             channel.pipeline().addLast(new HttpObjectAggregator(MAX_RESPONSE_BYTES), this);
         }
 
@@ -74,6 +92,7 @@ final class HttpConnections {
         void send(FullHttpRequest request, Consumer<@Nullable FullHttpResponse> listener) {
             connected.addListener(_ -> {
                 waiting = listener;
+                sentNanos = System.nanoTime();
                 if (connected.channel().isActive()) {
                     connected.channel().writeAndFlush(request).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                     return;
@@ -88,6 +107,13 @@ final class HttpConnections {
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
             finish(response);
             idle.addFirst(this);
+        }
+
+        /// An idle connection stays, for the next burst.
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            boolean isOverdue = waiting != null && System.nanoTime() - sentNanos > SECONDS.toNanos(SILENCE_SECONDS);
+            if (event instanceof IdleStateEvent && isOverdue) IoThreads.hangUp(context.channel());
         }
 
         @Override
