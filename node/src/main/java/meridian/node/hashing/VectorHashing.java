@@ -16,10 +16,12 @@ import meridian.protocol.crypto.Sha256;
 /// processors, so no block may wait to find out. The races also warm that code up, and keep it warm.
 public final class VectorHashing {
     private static final System.Logger LOG = System.getLogger(VectorHashing.class.getName());
-    private static final Duration PAUSE_WHILE_BEHIND = Duration.ofMillis(4);
+    /// The compiler forgets a method that waits in its queue and has not run for 50 ms.
+    private static final Duration MAX_PAUSE_WHILE_BEHIND = Duration.ofMillis(40);
+    private static final Duration PAUSE_FOR_EACH_LOSS = Duration.ofNanos(20_000);
     private static final Duration PAUSE_WHILE_AHEAD = Duration.ofSeconds(10);
     /// A few minutes' worth, which is enough for the compiler on a crowded host.
-    private static final int MAX_LOSSES_IN_A_ROW = 40_000;
+    private static final int MAX_LOSSES_IN_A_ROW = 5_000;
 
     private static final int MESSAGE_BYTES = 128;
     private static final int HEATS = 2;
@@ -57,8 +59,14 @@ public final class VectorHashing {
             if (wins && !hasWon) LOG.log(INFO, "hashing trees on {0} vector lanes", Compression.LANES);
             hasWon |= wins;
             losses = wins ? 0 : losses + 1;
-            LockSupport.parkNanos((wins ? PAUSE_WHILE_AHEAD : PAUSE_WHILE_BEHIND).toNanos());
+            LockSupport.parkNanos(pauseNanosAfter(losses));
         }
+    }
+
+    /// A lost race is costly, so a long row of them is run ever more slowly.
+    private static long pauseNanosAfter(int losses) {
+        if (losses == 0) return PAUSE_WHILE_AHEAD.toNanos();
+        return Math.min(losses * PAUSE_FOR_EACH_LOSS.toNanos(), MAX_PAUSE_WHILE_BEHIND.toNanos());
     }
 
     private long bestNanos(BulkHasher hasher, byte[] hashes) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /// The writing is what costs, and each node does that at its own time and slowly.
 final class Snapshotter {
     private static final System.Logger LOG = System.getLogger(Snapshotter.class.getName());
-    private static final long MAX_PERIOD_NANOS = Duration.ofSeconds(40).toNanos();
+    private static final long MAX_SPREAD_NANOS = Duration.ofSeconds(7).toNanos();
     private static final long MAX_CHUNK_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
     private static final int START_SLOTS = 17;
     private static final Duration ANCHOR_RETRY = Duration.ofMillis(200);
@@ -65,17 +65,18 @@ final class Snapshotter {
     }
 
     /// The nodes' starts are spread over a sixth of the time between snapshots, and each writes for an eighth of
-    /// it.
+    /// it. A larger state is written less often, and so at the same pace.
     private void freeze(Ledger ledger) {
         long now = follower.loop().nanoTime();
-        long periodNanos = Math.min(now - frozenNanos, MAX_PERIOD_NANOS);
+        long periodNanos = now - frozenNanos;
         schedule.taken(Work.of(ledger));
         frozenNanos = now;
         Snapshot snapshot = ledger.snapshot(follower.settings().chunkLevel());
         long pauseNanos = periodNanos / 8 / Math.max(1, snapshot.manifest().chunkCount());
         var started = new Job(snapshot, Math.min(pauseNanos, MAX_CHUNK_PAUSE_NANOS));
         job = started;
-        long delayNanos = periodNanos / 6 * (placeIn(ledger.roster()) * 3 % START_SLOTS) / START_SLOTS;
+        long spreadNanos = Math.min(periodNanos / 6, MAX_SPREAD_NANOS);
+        long delayNanos = spreadNanos * (placeIn(ledger.roster()) * 3 % START_SLOTS) / START_SLOTS;
         started.loop.after(delayNanos, started::findAnchor);
     }
 
