@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.replica.pool.Pooled;
 import meridian.replica.port.Platform;
@@ -20,10 +22,23 @@ final class BatchChecks {
     /// So many batches in a row go to one loop, and share its waking.
     private static final int RUN_BATCHES = 16;
 
+    private static final int REMEMBERED_BATCHES = 512;
+
+    private static final class Stream {
+        final AtomicLong arrivedNanos;
+
+        /// By sequence. A hash covers its batch's signature, so a batch that is sent again needs no second check.
+        final AtomicReferenceArray<Hash> signed = new AtomicReferenceArray<>(REMEMBERED_BATCHES);
+
+        Stream(long arrivedNanos) {
+            this.arrivedNanos = new AtomicLong(arrivedNanos);
+        }
+    }
+
     private final Platform platform;
     private final SigningDomain domain;
     private final Consumer<Pooled> signed;
-    private final Map<Integer, AtomicLong> lastArrivedNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, Stream> streams = new ConcurrentHashMap<>();
 
     /// @param signed takes each batch whose signature is valid, in any order
     BatchChecks(Platform platform, SigningDomain domain, Consumer<Pooled> signed) {
@@ -32,20 +47,24 @@ final class BatchChecks {
         this.signed = signed;
     }
 
+    /// The batch's bank is in the roster.
     void check(Pooled pooled) {
         Batch batch = pooled.batch();
-        long beforeNanos = lastArrivedNanos
-                .computeIfAbsent(batch.bank(), _ -> new AtomicLong(pooled.arrivedNanos() - STREAM_GAP_NANOS))
-                .getAndSet(pooled.arrivedNanos());
-        if (pooled.arrivedNanos() - beforeNanos >= STREAM_GAP_NANOS) {
-            checkNow(pooled);
+        long nowNanos = pooled.arrivedNanos();
+        Stream stream = streams.computeIfAbsent(batch.bank(), _ -> new Stream(nowNanos - STREAM_GAP_NANOS));
+        if (nowNanos - stream.arrivedNanos.getAndSet(nowNanos) >= STREAM_GAP_NANOS) {
+            checkNow(pooled, stream);
         } else {
             int loop = Math.floorMod(batch.header().sequence() / RUN_BATCHES + batch.bank(), LOOPS);
-            platform.loop("checks-" + loop).post(() -> checkNow(pooled));
+            platform.loop("checks-" + loop).post(() -> checkNow(pooled, stream));
         }
     }
 
-    private void checkNow(Pooled pooled) {
-        if (pooled.batch().isSigned(domain)) signed.accept(pooled);
+    private void checkNow(Pooled pooled, Stream stream) {
+        Batch batch = pooled.batch();
+        int place = Math.floorMod(batch.header().sequence(), REMEMBERED_BATCHES);
+        if (!batch.hash().equals(stream.signed.get(place)) && !batch.isSigned(domain)) return;
+        stream.signed.set(place, batch.hash());
+        signed.accept(pooled);
     }
 }
