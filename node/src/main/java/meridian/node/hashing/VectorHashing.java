@@ -23,14 +23,14 @@ public final class VectorHashing {
     /// A few minutes' worth, which is enough for the compiler on a crowded host.
     private static final int MAX_LOSSES_IN_A_ROW = 5_000;
 
-    private static final int MESSAGE_BYTES = 128;
+    private static final int MAX_MESSAGE_BYTES = 300;
     private static final int HEATS = 2;
 
     private final BulkHasher lanes = new LaneHasher();
     private final BulkHasher oneByOne = new BulkHasher.OneByOne();
     private final ThreadLocal<BulkHasher> lanesOfThread = ThreadLocal.withInitial(LaneHasher::new);
     private final SplittableRandom random = new SplittableRandom();
-    private final byte[] messages = new byte[Compression.LANES * MESSAGE_BYTES];
+    private final byte[] messages = new byte[Compression.LANES * MAX_MESSAGE_BYTES];
     private final byte[] expected = new byte[Compression.LANES * Hash.BYTES];
     private final byte[] actual = new byte[expected.length];
 
@@ -49,7 +49,8 @@ public final class VectorHashing {
         boolean hasWon = false;
         for (int losses = 0; losses < MAX_LOSSES_IN_A_ROW; ) {
             random.nextBytes(messages);
-            boolean wins = bestNanos(lanes, actual) < bestNanos(oneByOne, expected);
+            int length = random.nextInt(MAX_MESSAGE_BYTES);
+            boolean wins = bestNanos(lanes, length, actual) < bestNanos(oneByOne, length, expected);
             if (!Arrays.equals(actual, expected)) {
                 Sha256.hashInBulkWith(null);
                 LOG.log(ERROR, "vector hashing gave a wrong hash, so it is switched off");
@@ -69,12 +70,12 @@ public final class VectorHashing {
         return Math.min(losses * PAUSE_FOR_EACH_LOSS.toNanos(), MAX_PAUSE_WHILE_BEHIND.toNanos());
     }
 
-    private long bestNanos(BulkHasher hasher, byte[] hashes) {
+    private long bestNanos(BulkHasher hasher, int length, byte[] hashes) {
         long best = Long.MAX_VALUE;
         for (int heat = 0; heat < HEATS; heat++) {
             long start = System.nanoTime();
             for (int i = 0; i < Compression.LANES; i++) {
-                hasher.add((byte) i, messages, i * MESSAGE_BYTES, MESSAGE_BYTES, hashes, i * Hash.BYTES);
+                hasher.add((byte) i, messages, i * length, length, hashes, i * Hash.BYTES);
             }
             hasher.flush();
             best = Math.min(best, System.nanoTime() - start);

@@ -1,6 +1,7 @@
 package meridian.node.hashing;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
@@ -31,6 +32,16 @@ class LaneHasherTest {
     void aLaneKeepsNothingOfItsLastMessage() {
         assertSameHashes(2000, i -> i / 25 % 5 * 60 + random.nextInt(60));
         assertSameHashes(500, _ -> random.nextInt(LONGEST));
+    }
+
+    /// Enough for the optimising compiler to take over, which is where the vector instructions come from.
+    @Test
+    void compiledCodeHashesAsTheJdkDoes() {
+        assumeTrue(Compression.isNative());
+        for (int round = 0; round < 10_000; round++) {
+            int length = random.nextInt(LONGEST);
+            assertSameHashes(random.nextInt(80), _ -> length);
+        }
     }
 
     private void assertSameHashes(int count, IntUnaryOperator lengthOf) {
