@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
@@ -27,10 +26,14 @@ final class Dossier {
     /// Where an honest member signs at most one vote of a kind, or one COMMIT.
     private record Position(Vote.@Nullable Kind kind, long view, long height) {}
 
-    /// Separate, so that strays at invented heights cannot crowd out those that contradict a result.
-    final Allowance contradicting;
+    /// Separate, so that strays at invented views and heights cannot crowd out those near the [Frontier].
+    final Allowance near;
 
-    final Allowance undecided;
+    final Allowance far;
+
+    /// A COMMIT that contradicts a result. It is traced before the others, which a flood could replace.
+    @Nullable
+    Signed<?> rivalCommit;
 
     /// Stray COMMITs that have not been compared with the history under [#latestAgreeing].
     final Deque<Signed<?>> untraced = new ArrayDeque<>();
@@ -49,8 +52,8 @@ final class Dossier {
     private final NavigableMap<Long, Rank> packedCeilings = new TreeMap<>();
 
     Dossier(int straysPerSecond, long nowNanos) {
-        contradicting = new Allowance(straysPerSecond, nowNanos);
-        undecided = new Allowance(straysPerSecond, nowNanos);
+        near = new Allowance(straysPerSecond, nowNanos);
+        far = new Allowance(straysPerSecond, nowNanos);
     }
 
     /// The stray that says exactly this, if there is one.
@@ -60,13 +63,14 @@ final class Dossier {
         return known != null && known.statement().equals(statement) ? known : null;
     }
 
-    void add(Signed<?> stray) {
+    /// @param currentView the entries that are farthest from it make room
+    void add(Signed<?> stray, long currentView) {
         strays.put(keyOf(stray.statement()), stray);
         if (strays.size() > MAX_STRAYS) strays.pollFirstEntry();
         switch (stray.statement()) {
-            case Nullify nullify -> index(lowestLockByView, nullify.view(), stray, Dossier::lowerLock);
+            case Nullify nullify -> lowestLockByView.merge(nullify.view(), stray, Dossier::lowerLock);
             case Vote vote
-            when vote.kind() == Vote.Kind.FINALIZE -> index(highestFinalizeByView, vote.view(), stray, Dossier::higher);
+            when vote.kind() == Vote.Kind.FINALIZE -> highestFinalizeByView.merge(vote.view(), stray, Dossier::higher);
             case Vote _ -> {}
             case Commit commit -> {
                 highestCommit = highestCommit == null ? stray : higher(highestCommit, stray);
@@ -77,6 +81,8 @@ final class Dossier {
                 if (untraced.size() > MAX_UNTRACED) untraced.removeFirst();
             }
         }
+        trim(lowestLockByView, currentView);
+        trim(highestFinalizeByView, currentView);
     }
 
     /// An offence between a stray and this statement, whose own signature may still be false.
@@ -96,6 +102,26 @@ final class Dossier {
                 yield pastTheEnd != null ? pastTheEnd : pair(highestCommit, signed);
             }
         };
+    }
+
+    /// The stray COMMIT whose turn it is, if it is below that height.
+    @Nullable
+    Signed<?> nextToTrace(long height) {
+        Signed<?> next = rivalCommit;
+        if (next != null && heightOf(next) < height) {
+            rivalCommit = null;
+            return next;
+        }
+        next = untraced.pollFirst();
+        if (next == null) return null;
+        untraced.addLast(next);
+        return heightOf(next) < height ? next : null;
+    }
+
+    /// Whether no NULLIFY held for that view denies as much.
+    boolean isLowestLock(Nullify nullify) {
+        Signed<?> held = lowestLockByView.get(nullify.view());
+        return held == null || ((Nullify) held.statement()).lock().isAbove(nullify.lock());
     }
 
     /// Notes an unchecked FINALIZE that went into the window.
@@ -133,10 +159,10 @@ final class Dossier {
         };
     }
 
-    private static void index(
-            NavigableMap<Long, Signed<?>> byView, long view, Signed<?> stray, BinaryOperator<Signed<?>> keep) {
-        byView.merge(view, stray, keep);
-        if (byView.size() > MAX_VIEWS) byView.pollFirstEntry();
+    private static void trim(NavigableMap<Long, Signed<?>> byView, long currentView) {
+        if (byView.size() <= MAX_VIEWS) return;
+        if (byView.lastKey() - currentView > currentView - byView.firstKey()) byView.pollLastEntry();
+        else byView.pollFirstEntry();
     }
 
     private static Signed<?> lowerLock(Signed<?> one, Signed<?> other) {

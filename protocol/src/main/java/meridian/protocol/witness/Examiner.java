@@ -2,6 +2,7 @@ package meridian.protocol.witness;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
@@ -22,7 +23,11 @@ final class Examiner {
     /// A stray that its signer's allowance has not reached after this many times the patience is dropped.
     private static final int GIVE_UP_AFTER = 10;
 
+    private static final Comparator<Slot.Waiting> LOWEST_LOCK_FIRST =
+            Comparator.comparing(entry -> ((Nullify) entry.signed().statement()).lock());
+
     private final WitnessSettings settings;
+    private final Frontier frontier;
     private final Window window;
     private final Dossiers dossiers;
     private final Charges charges;
@@ -31,12 +36,14 @@ final class Examiner {
 
     Examiner(
             WitnessSettings settings,
+            Frontier frontier,
             Window window,
             Dossiers dossiers,
             Charges charges,
             Host host,
             Consumer<Signed<?>> spread) {
         this.settings = settings;
+        this.frontier = frontier;
         this.window = window;
         this.dossiers = dossiers;
         this.charges = charges;
@@ -54,6 +61,7 @@ final class Examiner {
             if (committee != null) judge(slot, committee, nowNanos);
             if (slot.waiting.isEmpty() || openNanos > GIVE_UP_AFTER * patienceNanos) window.close(slot);
         }
+        window.recount();
     }
 
     /// Treats a statement as a stray now, whatever its height's result turns out to be.
@@ -66,6 +74,7 @@ final class Examiner {
 
     private void judge(Slot slot, Committee committee, long nowNanos) {
         if (slot.result == null) inferResult(slot, committee);
+        if (slot.place.isOfView()) slot.waiting.sort(LOWEST_LOCK_FIRST);
         List<Dossier> seats = dossiers.of(committee, nowNanos);
         var agreeing = new ArrayList<Signed<?>>(slot.waiting.size());
         var deferred = new ArrayList<Slot.Waiting>();
@@ -74,12 +83,15 @@ final class Examiner {
             if (signed.seat() >= seats.size()) continue;
             if (slot.agrees(signed.statement())) {
                 agreeing.add(signed);
+                charges.compare(signed, slot.rivals);
                 noteAgreeing(signed, slot, seats.get(signed.seat()), nowNanos);
-            } else if (isNews(signed, committee, nowNanos) && !examine(signed, slot, committee, nowNanos)) {
+            } else if (isNews(signed, committee, nowNanos)
+                    && !slot.hasRival(signed)
+                    && !examine(signed, slot, committee, nowNanos)) {
                 deferred.add(entry);
             }
         }
-        window.pack(slot, agreeing);
+        window.change(slot, () -> slot.pack(agreeing, seats.size(), charges::isGenuine));
         slot.waiting.clear();
         slot.waiting.addAll(deferred);
     }
@@ -108,22 +120,30 @@ final class Examiner {
                 && dossiers.of(committee, nowNanos).get(signed.seat()).find(signed.statement()) == null;
     }
 
-    /// Returns false if the stray must wait for its signer's allowance. Forgeries do not use that up.
+    /// Returns false if the stray must wait for its signer's allowance. Forgeries do not use that up, and the few
+    /// strays that could undo a decision do not need it.
     private boolean examine(Signed<?> stray, Slot slot, Committee committee, long nowNanos) {
         Dossier dossier = dossiers.of(committee, nowNanos).get(stray.seat());
-        Allowance allowance = slot.result == null ? dossier.undecided : dossier.contradicting;
-        if (!allowance.isLeft(nowNanos)) return false;
+        boolean decisive = Frontier.isDecisive(stray, slot, committee);
+        boolean near = decisive || frontier.isNear(stray.statement(), committee);
+        boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.isLowestLock(nullify);
+        Allowance allowance = near ? dossier.near : dossier.far;
+        if (!decisive && !deniesMore && !allowance.isLeft(nowNanos)) return false;
         if (!charges.isGenuine(stray)) return true;
-        allowance.spend(nowNanos);
+        boolean allowed = allowance.trySpend(nowNanos);
         record(stray, dossier);
-        if (stray.statement() instanceof Commit rival) confront(rival, slot, committee, nowNanos);
+        if (decisive) window.change(slot, () -> slot.rivals.add(stray));
+        if (decisive && stray.statement() instanceof Commit rival) {
+            if (dossier.rivalCommit == null) dossier.rivalCommit = stray;
+            if (allowed) confront(rival, slot, committee, nowNanos);
+        }
         return true;
     }
 
     private void record(Signed<?> stray, Dossier dossier) {
         Misbehaviour conflict = dossier.conflictWith(stray);
         if (conflict != null) charges.press(conflict);
-        dossier.add(stray);
+        dossier.add(stray, frontier.view());
         spread.accept(stray);
 
         Statement statement = stray.statement();

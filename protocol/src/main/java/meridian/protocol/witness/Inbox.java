@@ -1,39 +1,41 @@
 package meridian.protocol.witness;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.port.Loop;
 
 /// Carries work from any thread to the witness's loop, and wakes that loop once for a whole gathering period. Waking a
 /// thread costs more than filing a vote, and it would be paid by the threads that order blocks.
 final class Inbox {
-    private static final long BYTES_PER_PEER = 8 << 20;
-    private static final long LEAST_TASK_BYTES = 2 << 10;
 
     private final Loop loop;
     private final Duration gather;
     private final Runnable afterwards;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final Map<Peer, Long> queuedBy = new ConcurrentHashMap<>();
+    private final Predicate<Peer> isMember;
+    private final Shares shares;
     private final AtomicBoolean scheduled = new AtomicBoolean();
 
     /// @param afterwards runs on the loop after each group of tasks
-    Inbox(Loop loop, Duration gather, Runnable afterwards) {
+    Inbox(Loop loop, Duration gather, Predicate<Peer> isMember, Runnable afterwards) {
+        this.isMember = isMember;
+        this.shares = new Shares(isMember);
         this.loop = loop;
         this.gather = gather;
         this.afterwards = afterwards;
     }
 
-    /// Drops the task if this peer has already filled its share.
+    /// Drops the task if this peer has filled its share, unless it is a member, which could hide a vote that way. A
+    /// member's task is then posted by itself, so that the network holds it against the sender and stops reading.
     ///
     /// @param heldBytes about how much memory the task keeps alive
     void offer(Peer from, long heldBytes, Runnable task) {
-        if (queuedBy.merge(from, Math.max(heldBytes, LEAST_TASK_BYTES), Long::sum) <= BYTES_PER_PEER) add(task);
+        if (shares.take(from, heldBytes)) add(task);
+        else if (isMember.test(from)) loop.post(task);
     }
 
     void add(Runnable task) {
@@ -44,7 +46,7 @@ final class Inbox {
     private void drain() {
         scheduled.set(false);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) task.run();
-        queuedBy.clear();
+        shares.clear();
         afterwards.run();
     }
 }

@@ -1,19 +1,23 @@
 package meridian.protocol.witness;
 
+import java.util.List;
 import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
-/// Files arriving statements and results. A signature is checked here only if it seems to prove an offence.
+/// Files arriving statements and results. A signature is checked here only if it seems to prove an offence, or if its
+/// sender has used up its room.
 final class Intake {
     private static final int URGENT_PER_SECOND = 5;
     private static final int RECALLS_PER_SECOND = 50;
 
+    private final Frontier frontier;
     private final Window window;
     private final Dossiers dossiers;
     private final Charges charges;
@@ -21,10 +25,17 @@ final class Intake {
     private final Consumer<Signed<?>> urgent;
     private final Allowance urgency;
     private final Allowance recalls;
-    private @Nullable Commit latest;
 
     /// @param urgent takes a proposal that the other members should see now, without waiting for a result
-    Intake(Window window, Dossiers dossiers, Charges charges, Host host, Consumer<Signed<?>> urgent, long nowNanos) {
+    Intake(
+            Frontier frontier,
+            Window window,
+            Dossiers dossiers,
+            Charges charges,
+            Host host,
+            Consumer<Signed<?>> urgent,
+            long nowNanos) {
+        this.frontier = frontier;
         this.window = window;
         this.dossiers = dossiers;
         this.charges = charges;
@@ -34,23 +45,19 @@ final class Intake {
         recalls = new Allowance(RECALLS_PER_SECOND, nowNanos);
     }
 
-    /// The host's highest result.
-    @Nullable
-    Commit latest() {
-        return latest;
-    }
-
-    void settle(Commit result, long nowNanos) {
-        if (latest == null || result.height() > latest.height()) latest = result;
+    void settle(Commit result, long view, long nowNanos) {
+        frontier.advance(result, view);
         Slot slot = window.slot(Place.of(result), nowNanos);
         if (slot.ownResult) return;
         if (slot.result != null && !slot.result.equals(result)) window.reopen(slot, nowNanos);
         slot.result = result;
+        slot.view = view;
         slot.ownResult = true;
     }
 
     /// Has the host bring back its result, if it may have one that the window lacks.
     void recall(Place place, long nowNanos) {
+        Commit latest = frontier.latest();
         boolean past = latest != null && place.height() > 0 && place.height() <= latest.height();
         if (past && window.find(place) == null && recalls.trySpend(nowNanos)) host.recall(place.height());
     }
@@ -59,26 +66,50 @@ final class Intake {
         if (signed.seat() >= Committee.MAX_SIZE || isKnownOrForged(signed)) return;
         Place place = Place.of(signed.statement());
         recall(place, nowNanos);
-        Slot slot = window.open(place, from, nowNanos);
-        if (slot == null) return;
-
+        Slot slot = window.find(place);
+        List<Slot.Waiting> waiting = slot == null ? List.of() : slot.waiting;
         int fromSamePeer = 0;
         Signed<?> disputed = null;
-        for (Slot.Waiting entry : slot.waiting) {
+        for (Slot.Waiting entry : waiting) {
             Signed<?> other = entry.signed();
             if (other.seat() == signed.seat()) {
                 if (other.equals(signed)) return;
                 Misbehaviour conflict = Misbehaviour.of(other, signed);
-                if (conflict != null && !charges.press(conflict) && isForged(signed)) return;
+                if (conflict != null && (charges.press(conflict) || isForged(signed))) return;
             } else if (disputed == null) {
                 disputed = disputedProposal(other, signed);
             }
             if (from != null && from.equals(entry.from())) fromSamePeer++;
         }
         // An honest peer sends a certificate of each kind at most, and a few more around a view change.
-        if (fromSamePeer >= 4 * charges.epochs().current().size()) return;
-        slot.waiting.add(new Slot.Waiting(signed, from));
+        boolean hasRoom =
+                from == null || (fromSamePeer < 4 * charges.epochs().current().size() && window.hasRoom(signed, from));
+        if (!hasRoom && !mustBeKept(signed, slot)) return;
+        window.open(place, nowNanos).waiting.add(new Slot.Waiting(signed, from, !hasRoom));
         if (disputed != null && !charges.covers(disputed) && urgency.trySpend(nowNanos)) urgent.accept(disputed);
+    }
+
+    /// A sender that has filled its room cannot have what matters dropped. One genuine statement is kept for each
+    /// position that can affect the ledger, and of one view's NULLIFYs, the one that denies most.
+    private boolean mustBeKept(Signed<?> signed, @Nullable Slot slot) {
+        Committee committee = charges.epochs().committeeOf(signed.statement().epoch());
+        if (committee == null || charges.covers(signed)) return false;
+        boolean decisive = slot != null && Frontier.isDecisive(signed, slot, committee);
+        if (!decisive && !frontier.isNear(signed.statement(), committee)) return false;
+        if (slot == null) return charges.isGenuine(signed);
+        boolean redundant =
+                slot.waiting.stream().anyMatch(kept -> kept.checked() && provesAllOf(kept.signed(), signed));
+        if (redundant || !charges.isGenuine(signed)) return false;
+        slot.waiting.removeIf(kept -> kept.checked() && provesAllOf(signed, kept.signed()));
+        return true;
+    }
+
+    /// Whether, of two statements in one slot, the first conflicts with all that the second does.
+    private static boolean provesAllOf(Signed<?> one, Signed<?> other) {
+        if (one.seat() != other.seat()) return false;
+        return (one.statement() instanceof Nullify first && other.statement() instanceof Nullify second)
+                ? !first.lock().isAbove(second.lock())
+                : one.statement().equals(other.statement());
     }
 
     private boolean isKnownOrForged(Signed<?> signed) {

@@ -17,4 +17,8 @@ record Place(long epoch, long height) {
         };
         return new Place(statement.epoch(), height);
     }
+
+    boolean isOfView() {
+        return height < 0;
+    }
 }

@@ -1,8 +1,12 @@
 package meridian.protocol.witness;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Commit;
@@ -14,28 +18,35 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// What has been seen at one [Place], none of it checked. Statements wait as objects until they are judged. Those that
+/// What has been seen at one [Place], most of it unchecked. Statements wait as objects until they are judged. Those
+/// that
 /// agree with the result are then packed into one array, since a minute of them would otherwise be a million objects.
 final class Slot {
     /// @param from null for what the witness found in its own stores
-    record Waiting(Signed<?> signed, @Nullable Peer from) {}
+    /// @param checked whether its signature is known to hold
+    record Waiting(Signed<?> signed, @Nullable Peer from, boolean checked) {}
+
+    /// Views begin at 1.
+    static final long UNKNOWN_VIEW = 0;
 
     private static final byte[] NOTHING = {};
     private static final int OVERHEAD_BYTES = 500;
-    private static final int MAX_PACKED = 1024;
 
     final Place place;
     final long createdNanos;
     final List<Waiting> waiting = new ArrayList<>(0);
 
-    /// Who is charged for the slot while it is open, and since when it has been open.
-    @Nullable
-    Peer opener;
+    /// Checked strays that contradict the result where it was decided. They stay for as long as the slot does, since a
+    /// flood can push them out of a [Dossier].
+    final List<Signed<?>> rivals = new ArrayList<>(0);
 
     long openedNanos;
 
     @Nullable
     Commit result;
+
+    /// The view of the result's block.
+    long view = UNKNOWN_VIEW;
 
     /// Whether the result is the host's own, and not one inferred from a quorum of waiting COMMITs.
     boolean ownResult;
@@ -53,11 +64,13 @@ final class Slot {
     /// Two statements that conflict at one height can never both agree with the same result.
     boolean agrees(Statement statement) {
         if (result == null) return false;
-        return statement instanceof Vote vote ? vote.block().equals(result.block()) : statement.equals(result);
+        if (!(statement instanceof Vote vote)) return statement.equals(result);
+        return vote.block().equals(result.block()) && (view == UNKNOWN_VIEW || vote.view() == view);
     }
 
     List<Signed<?>> all() {
         var all = new ArrayList<>(unpacked());
+        all.addAll(rivals);
         for (Waiting entry : waiting) all.add(entry.signed());
         return all;
     }
@@ -68,7 +81,15 @@ final class Slot {
                 .toList();
     }
 
-    void pack(List<Signed<?>> agreeing) {
+    boolean hasRival(Signed<?> signed) {
+        return rivals.stream()
+                .anyMatch(rival ->
+                        rival.seat() == signed.seat() && rival.statement().equals(signed.statement()));
+    }
+
+    /// Keeps statements that agree with the result. Honest members sign at most four each, so if there are twice as
+    /// many, some are forgeries or repeats, and those must not crowd out the real ones.
+    void pack(List<Signed<?>> agreeing, int seats, Predicate<Signed<?>> isGenuine) {
         if (agreeing.isEmpty()) return;
         List<Signed<?>> all = agreeing;
         if (packed.length > 0) {
@@ -76,14 +97,21 @@ final class Slot {
             merged.addAll(agreeing);
             all = List.copyOf(merged);
         }
-        all = all.subList(0, Math.min(all.size(), MAX_PACKED));
+        if (all.size() > 8 * seats) {
+            var seen = new HashSet<Map.Entry<Integer, Statement>>();
+            all = all.stream()
+                    .filter(isGenuine)
+                    .filter(signed -> seen.add(Map.entry(signed.seat(), signed.statement())))
+                    .limit(4L * seats)
+                    .toList();
+        }
         packed = new Writer(200 * all.size()).list(all, Signed::writeAny).toBytes();
         agreeing.forEach(this::index);
     }
 
     /// Makes everything wait to be judged again, because the result has changed.
     void unpack() {
-        for (Signed<?> signed : unpacked()) waiting.add(new Waiting(signed, null));
+        for (Signed<?> signed : unpacked()) waiting.add(new Waiting(signed, null, false));
         packed = NOTHING;
     }
 
@@ -106,7 +134,7 @@ final class Slot {
     }
 
     int bytes() {
-        return OVERHEAD_BYTES + packed.length;
+        return OVERHEAD_BYTES + packed.length + rivals.size() * Shares.STATEMENT_BYTES;
     }
 
     private void index(Signed<?> signed) {
@@ -118,6 +146,6 @@ final class Slot {
     }
 
     private List<Signed<?>> unpacked() {
-        return packed.length == 0 ? List.of() : new Reader(packed).list(MAX_PACKED, Signed::readAny);
+        return packed.length == 0 ? List.of() : new Reader(packed).list(8 * Committee.MAX_SIZE, Signed::readAny);
     }
 }

@@ -4,20 +4,21 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import org.jspecify.annotations.Nullable;
 
 /// Finds two histories. A member that signs a false result and never the true one has no two statements that conflict
 /// by themselves. But its next true COMMIT vouches for the whole history, and the host can show the path through it.
-record Tracer(Loop loop, Dossiers dossiers, Charges charges, Host host) {
+record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Host host) {
     /// Asks the host about one stray of each seat. A stray stays in turn until the host has answered for it.
     void traceNext() {
         for (Dossier dossier : dossiers.all()) {
-            Signed<?> later = dossier.latestAgreeing;
-            if (later == null || dossier.untraced.isEmpty() || charges.covers(later)) continue;
-            Signed<?> stray = dossier.untraced.removeFirst();
-            dossier.untraced.addLast(stray);
+            Signed<?> latest = dossier.latestAgreeing;
+            if (latest == null || charges.covers(latest)) continue;
+            var vouching = (Commit) latest.statement();
+            Signed<?> stray = dossier.nextToTrace(vouching.height());
+            Signed<?> later = stray == null ? null : genuineCopyOf(latest);
+            if (stray == null || later == null) continue;
             var earlier = (Commit) stray.statement();
-            var vouching = (Commit) later.statement();
-            if (earlier.height() >= vouching.height() || !charges.isGenuine(later)) continue;
             host.trace(
                     earlier.height(),
                     vouching.height(),
@@ -27,5 +28,17 @@ record Tracer(Loop loop, Dossiers dossiers, Charges charges, Host host) {
                             charges.press(new Misbehaviour(stray, later, divergence));
                     }));
         }
+    }
+
+    /// A liar may follow each COMMIT with a copy whose signature is spoilt.
+    private @Nullable Signed<?> genuineCopyOf(Signed<?> commit) {
+        if (charges.isGenuine(commit)) return commit;
+        Slot slot = window.find(Place.of(commit.statement()));
+        if (slot == null) return null;
+        return slot.commits().stream()
+                .filter(copy -> copy.seat() == commit.seat() && copy.statement().equals(commit.statement()))
+                .filter(charges::isGenuine)
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -1,7 +1,6 @@
 package meridian.protocol.witness;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,18 +9,17 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
-/// The slots of the recent past. A slot is open while statements wait in it. Each peer may hold only so many open, so
-/// a flood at invented heights takes no room from the heights that others are voting on.
+/// The slots of the recent past. A slot is open while statements wait in it, and each peer has a share of that room.
 final class Window {
-    private static final int OPEN_SLOTS_PER_PEER = 1024;
 
     private final WitnessSettings settings;
     private final SequencedMap<Place, Slot> slots = new LinkedHashMap<>();
     private final Map<Place, Slot> open = new LinkedHashMap<>();
-    private final Map<Peer, Integer> openedBy = new HashMap<>();
+    private final Shares shares;
     private long bytes;
 
-    Window(WitnessSettings settings) {
+    Window(WitnessSettings settings, Shares shares) {
+        this.shares = shares;
         this.settings = settings;
     }
 
@@ -40,40 +38,47 @@ final class Window {
         return slot;
     }
 
-    /// The place's slot, open, or null if this peer may not make another.
-    @Nullable
-    Slot open(Place place, @Nullable Peer by, long nowNanos) {
+    /// Charges the peer for a statement that is to wait, and returns whether it had room.
+    boolean hasRoom(Signed<?> signed, Peer from) {
+        return shares.take(from, Shares.bytesOf(signed));
+    }
+
+    /// Gives the peers back the room of what no longer waits.
+    void recount() {
+        shares.clear();
+        for (Slot slot : open.values()) {
+            for (Slot.Waiting entry : slot.waiting) {
+                if (entry.from() != null) shares.take(entry.from(), Shares.bytesOf(entry.signed()));
+            }
+        }
+    }
+
+    /// The place's slot, open.
+    Slot open(Place place, long nowNanos) {
         Slot slot = open.get(place);
         if (slot != null) return slot;
-        boolean invented = by != null && !slots.containsKey(place);
-        if (invented && openedBy.getOrDefault(by, 0) >= OPEN_SLOTS_PER_PEER) return null;
         slot = slot(place, nowNanos);
         slot.openedNanos = nowNanos;
-        slot.opener = by;
-        if (by != null) openedBy.merge(by, 1, Integer::sum);
         open.put(place, slot);
         return slot;
     }
 
-    void pack(Slot slot, List<Signed<?>> agreeing) {
+    /// Makes a change to what the slot keeps, and notes its new size.
+    void change(Slot slot, Runnable change) {
         bytes -= slot.bytes();
-        slot.pack(agreeing);
+        change.run();
         bytes += slot.bytes();
     }
 
     void reopen(Slot slot, long nowNanos) {
-        bytes -= slot.bytes();
-        slot.unpack();
-        bytes += slot.bytes();
-        open(slot.place, null, nowNanos);
+        change(slot, slot::unpack);
+        open(slot.place, nowNanos);
     }
 
     /// Drops whatever still waits, and the slot too if it never got a result.
     void close(Slot slot) {
         slot.waiting.clear();
-        if (open.remove(slot.place) != null && slot.opener != null) {
-            openedBy.computeIfPresent(slot.opener, (_, count) -> count == 1 ? null : count - 1);
-        }
+        open.remove(slot.place);
         if (slot.result == null) forget(slot);
     }
 

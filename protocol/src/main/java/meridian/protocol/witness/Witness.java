@@ -37,11 +37,11 @@ import org.jspecify.annotations.Nullable;
 /// Every public method may be called from any thread.
 public final class Witness implements Receiver {
     private static final Duration RESULT_PERIOD = Duration.ofSeconds(1);
-    private static final int VOTE_BYTES = 256;
 
     private final Loop loop;
     private final Network network;
     private final WitnessSettings settings;
+    private final Frontier frontier = new Frontier();
     private final Inbox inbox;
     private final Window window;
     private final Dossiers dossiers;
@@ -54,6 +54,7 @@ public final class Witness implements Receiver {
     private final List<Commit> unreported = new ArrayList<>();
     private final Set<Peer> disputedLately = new HashSet<>();
     private boolean mustReportNow;
+    private volatile List<Peer.Node> members;
 
     /// It reports to the committee until `follow` names others.
     ///
@@ -71,8 +72,9 @@ public final class Witness implements Receiver {
         this.loop = loop;
         this.network = network;
         this.settings = settings;
-        inbox = new Inbox(loop, settings.gather(), this::reportIfUrgent);
-        window = new Window(settings);
+        members = members(epochs);
+        inbox = new Inbox(loop, settings.gather(), this::isMember, this::reportIfUrgent);
+        window = new Window(settings, new Shares(this::isMember));
         dossiers = new Dossiers(settings.straysPerSecond());
         gossip = new Gossip(network, session, settings.reportsEveryResult());
         charges = new Charges(epochs, host, proof -> {
@@ -80,10 +82,16 @@ public final class Witness implements Receiver {
             mustReportNow = true;
         });
         examiner = new Examiner(
-                settings, window, dossiers, charges, host, stray -> gossip.strays.add(stray, loop.nanoTime()));
-        intake = new Intake(window, dossiers, charges, host, this::hasten, loop.nanoTime());
-        tracer = new Tracer(loop, dossiers, charges, host);
-        gossip.address(members(epochs));
+                settings,
+                frontier,
+                window,
+                dossiers,
+                charges,
+                host,
+                stray -> gossip.strays.add(stray, loop.nanoTime()));
+        intake = new Intake(frontier, window, dossiers, charges, host, this::hasten, loop.nanoTime());
+        tracer = new Tracer(loop, window, dossiers, charges, host);
+        gossip.address(members);
         charges.restore(stored);
     }
 
@@ -101,6 +109,7 @@ public final class Witness implements Receiver {
         inbox.add(() -> {
             boolean news = epochs.epoch() > charges.epochs().epoch();
             charges.follow(epochs);
+            members = members(charges.epochs());
             // A handover is no message's statement, and may be the only place where a liar has signed the true end.
             Handover newest = news ? epochs.endOf(epochs.epoch() - 1) : null;
             if (newest != null) file(newest.certificate().signed(), null);
@@ -108,10 +117,15 @@ public final class Witness implements Receiver {
         });
     }
 
-    /// The host believes this result: it executed the block, or accepted a certificate.
+    /// The host believes this result, but does not know its block.
     public void settled(Commit result) {
+        settled(result, Slot.UNKNOWN_VIEW);
+    }
+
+    /// The host has executed a block of this view.
+    public void settled(Commit result, long view) {
         inbox.add(() -> {
-            intake.settle(result, loop.nanoTime());
+            intake.settle(result, view, loop.nanoTime());
             if (settings.reportsEveryResult()) unreported.add(result);
         });
     }
@@ -119,7 +133,7 @@ public final class Witness implements Receiver {
     /// Answers [Host#recall].
     public void recalled(Commit result, @Nullable Certificate<Commit> certificate) {
         inbox.add(() -> {
-            intake.settle(result, loop.nanoTime());
+            intake.settle(result, Slot.UNKNOWN_VIEW, loop.nanoTime());
             if (certificate != null) file(certificate.signed(), null);
         });
     }
@@ -128,26 +142,29 @@ public final class Witness implements Receiver {
     public void receive(Peer from, Message message) {
         List<Signed<?>> statements = message.statements();
         if (message instanceof EvidenceMessage) {
-            inbox.offer(from, message.encoded().length, () -> {
-                file(statements, from);
-                if (message instanceof Report report) read(from, report);
-                if (message instanceof Acknowledge(Marks upTo)) gossip.acknowledged(from, upTo, loop.nanoTime());
-            });
+            inbox.offer(
+                    from,
+                    Math.max(sizeOf(statements), Math.max(Shares.STATEMENT_BYTES, 2L * message.encoded().length)),
+                    () -> {
+                        file(statements, from);
+                        if (message instanceof Report report) read(from, report);
+                        if (message instanceof Acknowledge(Marks upTo))
+                            gossip.acknowledged(from, upTo, loop.nanoTime());
+                    });
         } else if (!statements.isEmpty()) {
             // The message itself may be megabytes of blocks, so the task must not hold on to it.
             inbox.offer(from, sizeOf(statements), () -> file(statements, from));
         }
     }
 
-    /// Only a COMMIT that names a committee is larger than a vote.
     private static long sizeOf(List<Signed<?>> statements) {
         long bytes = 0;
-        for (Signed<?> signed : statements) {
-            bytes += signed.statement() instanceof Commit commit && commit.endsEpoch()
-                    ? commit.encoded().length
-                    : VOTE_BYTES;
-        }
+        for (Signed<?> signed : statements) bytes += Shares.bytesOf(signed);
         return bytes;
+    }
+
+    private boolean isMember(Peer peer) {
+        return peer instanceof Peer.Node node && members.contains(node);
     }
 
     @Override
@@ -208,7 +225,7 @@ public final class Witness implements Receiver {
     }
 
     private void reportResults() {
-        Commit latest = intake.latest();
+        Commit latest = frontier.latest();
         if (!settings.reportsEveryResult() && latest != null) unreported.add(latest);
         unreported.forEach(result -> gossip.results.add(ResultDigest.of(result), loop.nanoTime()));
         unreported.clear();

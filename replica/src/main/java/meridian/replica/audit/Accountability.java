@@ -126,7 +126,7 @@ public final class Accountability implements Part {
     }
 
     public void executed(ExecutedBlock block) {
-        witness.settled(block.commit());
+        witness.settled(block.commit(), block.block().header().view());
         if (!block.roster().equals(roster)) {
             roster = block.roster();
             witness.follow(epochs, Audience.of(self, roster));

@@ -42,12 +42,14 @@ public final class Accuser implements Adversary {
         rounds++;
         var forged = new Signed<>(Lies.withAnotherState(commit), victim.seat(), victim.signature());
         var proof = new Misbehaviour(victim, forged, null);
-        var report = new Report(
-                new Marks(0, rounds, rounds, rounds),
-                List.of(forged),
-                List.of(proof),
-                List.of(ResultDigest.of(forged.statement())));
-        Member accused = hands.roster().committee().member(victim.seat());
+        accuse(hands.roster().committee().member(victim.seat()), proof, hands);
+    }
+
+    /// Sends every node the proof, its second half as a stray and as a result, and an act that convicts the member.
+    static void accuse(Member accused, Misbehaviour proof, Hands hands) {
+        List<ResultDigest> results =
+                proof.second().statement() instanceof Commit claimed ? List.of(ResultDigest.of(claimed)) : List.of();
+        var report = new Report(new Marks(0, 1, 1, 1), List.of(proof.second()), List.of(proof), results);
         var conviction = new OfferAct(new Act.Conviction(accused.votingKey(), proof).toBytes());
         for (Node node : hands.roster().nodes()) {
             hands.send(node.peer(), report);

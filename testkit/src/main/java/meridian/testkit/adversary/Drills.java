@@ -42,11 +42,23 @@ public final class Drills {
                     (bank, roster) -> new GatewayWhisperer(bank(bank, roster))),
             new Drill("false-commit", "sign one false result and hide the true one", FalseCommitter::new),
             new Drill("skip", "deny one vote to finalize", Skipper::new),
+            new Drill(
+                    "whisper-skip",
+                    "NODE",
+                    "deny one vote to finalize, to that member",
+                    (node, roster) -> new Skipper(roster.requireNode(node).name())),
             new Drill("overstay", "sign a result after its epoch ends", Overstayer::new),
             new Drill("withhold", "keep proposals, results and data back", Withholder::new),
             new Drill("flood", "send thousands of meaningless votes", Flooder::new),
+            new Drill(
+                    "smokescreen",
+                    "NODE",
+                    "flood, and after 3 s also whisper",
+                    (node, roster) -> new Smokescreen(roster.requireNode(node).name())),
             new Drill("conceal", "pass on no evidence", Concealer::new),
             new Drill("accuse", "spread forged proofs against honest members", Accuser::new),
+            new Drill("replay-proof", "offer the next real proof against every member", ProofReplayer::new),
+            new Drill("foreign-proof", "spread a proof of its own cheating on another ledger", Foreigner::new),
             new Drill(
                     "slander",
                     "NODE",

@@ -29,11 +29,16 @@ public final class Flooder implements Adversary {
 
     @Override
     public void outgoing(Peer to, Message message, Hands hands) {
+        follow(to, message);
+        hands.send(to, message);
+    }
+
+    /// Learns the members, the view and the height from the node's own votes.
+    void follow(Peer to, Message message) {
         if (message instanceof Voted(var vote)) {
             own = vote;
             members.add(to);
         }
-        hands.send(to, message);
     }
 
     private void burst(Signed<Vote> latest, Hands hands) {

@@ -22,7 +22,12 @@ public interface Hands {
     void send(Peer to, Message message);
 
     /// Signs anything, with the key and seat of a statement that this node really signed.
-    <S extends Statement> Signed<S> sign(Signed<?> own, S statement);
+    default <S extends Statement> Signed<S> sign(Signed<?> own, S statement) {
+        return sign(domain(), own, statement);
+    }
+
+    /// The same, for any ledger.
+    <S extends Statement> Signed<S> sign(SigningDomain ledger, Signed<?> own, S statement);
 
     /// Also runs if the adversary has been switched off by then.
     void after(Duration delay, Runnable task);

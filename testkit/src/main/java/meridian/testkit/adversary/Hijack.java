@@ -156,9 +156,9 @@ public final class Hijack {
         }
 
         @Override
-        public <S extends Statement> Signed<S> sign(Signed<?> own, S statement) {
+        public <S extends Statement> Signed<S> sign(SigningDomain ledger, Signed<?> own, S statement) {
             Signer signer = signerByEpoch.computeIfAbsent(own.statement().epoch(), _ -> signerOf(own));
-            return new Signed<>(statement, own.seat(), domain.sign(signer, statement));
+            return new Signed<>(statement, own.seat(), ledger.sign(signer, statement));
         }
 
         private Signer signerOf(Signed<?> own) {

@@ -15,9 +15,12 @@ import meridian.testkit.adversary.Concealer;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.adversary.FalseCommitter;
 import meridian.testkit.adversary.Flooder;
+import meridian.testkit.adversary.Foreigner;
 import meridian.testkit.adversary.GatewayWhisperer;
 import meridian.testkit.adversary.Overstayer;
+import meridian.testkit.adversary.ProofReplayer;
 import meridian.testkit.adversary.Skipper;
+import meridian.testkit.adversary.Smokescreen;
 import meridian.testkit.adversary.Trickler;
 import meridian.testkit.adversary.Whisperer;
 import meridian.testkit.adversary.Withholder;
@@ -132,6 +135,23 @@ class CheatingTest {
         consortium.runFor(ofSeconds(1));
         cheat.corrupt(new Whisperer(consortium.leader().name()));
         assertCaught(cheat, Offence.TWO_BLOCKS);
+    }
+
+    @Test
+    void aFloodDoesNotHideTheFloodersOwnConflict() {
+        cheat.corrupt(new Smokescreen(consortium.leader().name()));
+        consortium.runFor(ofSeconds(3));
+        assertCaught(cheat, Offence.TWO_BLOCKS);
+    }
+
+    @Test
+    void replayedAndForeignProofsEvictNobodyElse() {
+        scene.watcher().corrupt(new ProofReplayer());
+        consortium.voters().getLast().corrupt(new Foreigner());
+        cheat.corrupt(new Skipper(consortium.leader().name()));
+        assertCaught(cheat, Offence.FINALIZE_AND_SKIP);
+        consortium.runFor(ofSeconds(2));
+        assertEquals(2, consortium.committee().epoch());
     }
 
     @Test

@@ -21,6 +21,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.EvidenceMessage;
@@ -28,6 +29,7 @@ import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.evidence.Witnesses.Party;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,53 @@ class WitnessTest {
     }
 
     @Test
+    void aFloodOfInventedViewsHidesNeitherOfTheFloodersTwoVotes() {
+        floodWith(view -> new Vote(NOTARIZE, 1, view, 5, Hash.ZERO));
+        one.sees(signed(rivalVote(NOTARIZE, 1, 5), 2));
+        two.sees(signed(vote(NOTARIZE, 1, 5), 2));
+        decide(5);
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    @Test
+    void aStrayIsKeptThroughAFloodOfOthers() {
+        decide(199);
+        one.sees(signed(rivalVote(NOTARIZE, 1, 5), 2));
+        for (int round = 0; round < 15; round++) {
+            long firstView = 200L * round;
+            floodWith(view -> new Vote(NOTARIZE, 1, firstView + view, 6, Hash.ZERO));
+            for (int height = 6; height < 200; height++) one.sees(signed(rivalVote(NOTARIZE, 1, height), 2));
+        }
+        two.sees(signed(vote(NOTARIZE, 1, 5), 2));
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    @Test
+    void aFloodOfHarmlessNullifiesDoesNotHideTheDenial() {
+        two.sees(signed(vote(FINALIZE, 1, 5), 2));
+        decide(5);
+        floodWith(height -> new Nullify(1, 1, new Rank(1, 1000 - height)));
+        floodWith(height -> new Nullify(1, 1, new Rank(1, 500 - height)));
+        for (int height = 100; height >= 4; height--) one.sees(signed(new Nullify(1, 1, new Rank(1, height)), 2));
+        assertProvedWithinFiveSeconds("core-3 finalize_and_skip");
+    }
+
+    @Test
+    void spoiltCopiesOfAVoteDoNotCrowdOutTheRealOne() {
+        decide(5);
+        for (int round = 0; round < 50; round++) {
+            for (int i = 0; i < 28; i++) {
+                var wrong = signed(vote(NOTARIZE, 2 + 28 * round + i, 5), 2).signature();
+                two.sees(new Signed<>(vote(NOTARIZE, 1, 5), 2, wrong));
+            }
+            if (round == 45) two.sees(signed(vote(NOTARIZE, 1, 5), 2));
+            world.pass(ofMillis(400));
+        }
+        one.sees(signed(rivalVote(NOTARIZE, 1, 5), 2));
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    @Test
     void aFewLargeMessagesFillTheirSendersShareAndNobodyElses() {
         var large = new Signed<?>[EvidenceMessage.MAX_STATEMENTS];
         Arrays.fill(large, signed(ending(5), 1));
@@ -212,6 +261,27 @@ class WitnessTest {
         Party wiped = world.node("watcher", List.of(), "standby");
         world.pass(ofSeconds(1));
         assertEquals(List.of("core-3 two_results"), wiped.findings());
+    }
+
+    /// More of seat 2's strays than its allowance and its sender's room, at both members.
+    private void floodWith(LongFunction<Statement> invent) {
+        for (int i = 2; i < 200; i++) {
+            Signed<?> invented = signed(invent.apply(i), 2);
+            one.sees(invented);
+            two.sees(invented);
+            if (i % 20 == 0) world.pass(ofMillis(200));
+        }
+        for (int i = 200; i < 230; i++) {
+            one.sees(signed(invent.apply(i), 2));
+            two.sees(signed(invent.apply(i), 2));
+        }
+    }
+
+    /// Executes blocks of view 1.
+    private void decide(int upTo) {
+        for (Party node : nodes) {
+            for (int height = 1; height <= upTo; height++) node.witness.settled(result(height), 1);
+        }
     }
 
     private void settle(int upTo) {
