@@ -1,5 +1,6 @@
 package meridian.cli.cluster;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -38,9 +39,7 @@ public final class ClusterHttp implements AutoCloseable {
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(CONNECT_TIMEOUT);
-        Optional<Path> certificate = cluster.certificateFile();
-        if (certificate.isPresent()) builder.sslContext(trusting(certificate.get()));
-        client = builder.build();
+        client = builder.sslContext(trusting(cluster.certificateFile())).build();
     }
 
     /// A GET, unless the caller makes it something else.
@@ -95,19 +94,23 @@ public final class ClusterHttp implements AutoCloseable {
         }
     }
 
-    private static SSLContext trusting(Path certificate) throws IOException {
-        try (InputStream pem = Files.newInputStream(certificate)) {
+    /// Also without a certificate, since the JDK's own context would spend a tenth of a second on its public roots.
+    private static SSLContext trusting(Optional<Path> certificate) throws IOException {
+        try {
             var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
             anchors.load(null, null);
-            anchors.setCertificateEntry(
-                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            if (certificate.isPresent()) {
+                var pem = new ByteArrayInputStream(Files.readAllBytes(certificate.get()));
+                anchors.setCertificateEntry(
+                        "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            }
             var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(anchors);
             var context = SSLContext.getInstance("TLS");
             context.init(null, trust.getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException e) {
-            throw new CommandFailure(certificate + " is not a certificate: " + Causes.describe(e), e);
+            throw new CommandFailure(certificate.orElseThrow() + " is not a certificate: " + Causes.describe(e), e);
         }
     }
 

@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 
 /// The command line that runs one of a cluster's processes.
 final class JavaCommand {
+    private static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private static final String COMMAND_MAIN = "meridian.cli.Main";
     private static final String NODE_MAIN = "meridian.node.NodeMain";
     private static final String GATEWAY_MAIN = "meridian.gateway.GatewayMain";
     private static final String DRILL_MAIN = "meridian.testkit.adversary.HostileNode";
@@ -25,17 +28,40 @@ final class JavaCommand {
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 
-        // Both wrappers replace themselves with the JVM, so the pid stays the same.
-        var words = new ArrayList<String>();
-        if (isInstalled("setsid")) words.add("setsid");
-        if (isInstalled("nice")) words.addAll(List.of("nice", "-n", "" + Priority.niceness(process.kind())));
-        words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        words.add(marker(cluster, process));
+        List<String> words = detached(Priority.niceness(process.kind()));
+        words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
+        StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));
         words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));
         words.add(isGateway ? GATEWAY_MAIN : isDrill ? DRILL_MAIN : NODE_MAIN);
         words.add(cluster.settingsOf(process).toString());
+        return words;
+    }
+
+    /// Runs a class of the product.
+    static List<String> product(List<String> flags, String main, Object argument) throws IOException {
+        var words = new ArrayList<>(List.of(JAVA));
+        words.addAll(flags);
+        words.addAll(List.of("-cp", classPath("product"), main, argument.toString()));
+        return words;
+    }
+
+    /// Runs a command of this build that outlives this one, and gives way to everything else.
+    static List<String> inBackground(String command) throws IOException {
+        List<String> inherited = Stream.of("meridian.dist", "meridian.cache")
+                .map(name -> "-D" + name + "=" + System.getProperty(name))
+                .toList();
+        List<String> words = detached(Priority.BACKGROUND);
+        words.addAll(product(inherited, COMMAND_MAIN, command));
+        return words;
+    }
+
+    /// Both wrappers replace themselves with the JVM, so the pid stays the same.
+    private static List<String> detached(int niceness) {
+        var words = new ArrayList<String>();
+        if (isInstalled("setsid")) words.add("setsid");
+        if (isInstalled("nice")) words.addAll(List.of("nice", "-n", "" + niceness));
         return words;
     }
 

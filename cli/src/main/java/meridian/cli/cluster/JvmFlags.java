@@ -1,5 +1,6 @@
 package meridian.cli.cluster;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,20 +16,49 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
 
     private static final long MAX_ROOMY_HEAP_MEBIBYTES = 4 * 1024;
 
+    /// From this many processes for each core, the optimising compilers alone would keep the host busy for minutes.
+    private static final double STARVED_PROCESSES_PER_CORE = 2.5;
+
+    private static final String NO_OPTIMISING_COMPILER = "-XX:TieredStopAtLevel=1";
+    private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
+    private static final String TOUCH_FIRST = "-XX:+AlwaysPreTouch";
+    private static final String TOUCH_WHILE_SERVING = "-Dmeridian.touchHeap=true";
+    private static final String ZGC = "-XX:+UseZGC";
+    private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+
+    private static final List<String> COMMON = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            // The shared-memory file for jstat is written during pauses, and can wait on a busy disk.
+            "-XX:+PerfDisableSharedMem",
+            "-XX:+UseCompactObjectHeaders");
+
     List<String> list() {
-        var flags = new ArrayList<>(List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+ExitOnOutOfMemoryError",
-                // The shared-memory file for jstat is written during pauses, and can wait on a busy disk.
-                "-XX:+PerfDisableSharedMem",
-                "-XX:+UseCompactObjectHeaders"));
-        flags.addAll(kind == ProcessKind.WATCHER && !isRoomy() ? compact() : shortPauses());
-        if (kind != ProcessKind.GATEWAY) flags.add("--add-modules=jdk.incubator.vector");
-        if (!isRoomy()) {
+        var flags = new ArrayList<>(COMMON);
+        long usual = kind == ProcessKind.GATEWAY ? 384 : 256 + stateMebibytes() * 8 / 5;
+        if (isRoomy()) flags.addAll(roomy(usual));
+        else if (kind == ProcessKind.WATCHER) flags.addAll(compact());
+        else if (isStarved()) flags.addAll(frugal(usual));
+        else if (kind == ProcessKind.GATEWAY) flags.addAll(shortPauses(usual * 2, usual * 2 + 2048));
+        else flags.addAll(thrifty(256 + stateMebibytes() * 2));
+        if (kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
+        if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
+        else if (!isRoomy()) {
             int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? 2 : 8);
             flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
         }
+        return flags;
+    }
+
+    /// For the run that makes the start-up cache, whose objects must be laid out as in every JVM that reads it. With the
+    /// vector module JDK 25 leaves the classes unlinked, and only such a cache suits JVMs both with it and without.
+    static List<String> training(Path cache) {
+        var flags = new ArrayList<>(COMMON);
+        flags.addAll(List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:ActiveProcessorCount=2", NO_OPTIMISING_COMPILER));
+        flags.addAll(List.of(VECTOR_MODULE, "-XX:AOTCacheOutput=" + cache));
+        // Machine code in the cache would tie it to this processor, and a virtual machine can be moved to another.
+        flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
         return flags;
     }
 
@@ -36,18 +66,13 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         return machine.cores() >= neighbours * ROOMY_CORES_PER_PROCESS;
     }
 
-    /// A first touch of memory is slow, most of all in a virtual machine, so it is done before serving.
-    private List<String> shortPauses() {
-        long usual = kind == ProcessKind.GATEWAY ? 384 : 256 + stateMebibytes() * 8 / 5;
-        if (isRoomy()) return roomy(usual);
-        if (kind != ProcessKind.GATEWAY) return thrifty(256 + stateMebibytes() * 2);
-        // ZGC keeps to the soft limit while it can. The room above it is there so that a burst never stalls a thread.
-        return List.of(
-                "-XX:+UseZGC",
-                "-XX:+AlwaysPreTouch",
-                "-Xms" + usual + "m",
-                "-XX:SoftMaxHeapSize=" + usual + "m",
-                "-Xmx" + (usual * 2 + 2048) + "m");
+    private boolean isStarved() {
+        return neighbours >= machine.cores() * STARVED_PROCESSES_PER_CORE;
+    }
+
+    /// No threads of the collector's own, and no memory touched before it is needed.
+    private static List<String> frugal(long usualMebibytes) {
+        return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", "-Xmx" + (usualMebibytes * 2 + 1024) + "m");
     }
 
     /// On a crowded host CPU is scarcer than a pause is harmful, since a quorum does not wait for one paused node.
@@ -57,31 +82,37 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:GCTimeRatio=3",
-                "-XX:+AlwaysPreTouch",
                 "-Xms" + usualMebibytes + "m",
                 "-Xmx" + (usualMebibytes * 2 + 1024) + "m"));
-        if ("Linux".equals(System.getProperty("os.name"))) flags.add("-XX:+UseTransparentHugePages");
+        flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
         return flags;
     }
 
-    /// The launcher names the best short-pause collector that this JDK has.
     private List<String> roomy(long usualMebibytes) {
         long share = Math.min(machine.memoryMebibytes() / 4 / neighbours, MAX_ROOMY_HEAP_MEBIBYTES);
         long heap = Math.max(usualMebibytes * 2 + 1024, share);
+        return shortPauses(heap, heap);
+    }
+
+    /// The launcher names the best short-pause collector that this JDK has. ZGC's heap is a file, which only the JVM
+    /// can touch in advance.
+    private static List<String> shortPauses(long mebibytes, long maxMebibytes) {
         var flags = new ArrayList<>(
-                List.of(System.getProperty("meridian.collector", "-XX:+UseZGC").split(" ")));
-        flags.addAll(List.of("-XX:+AlwaysPreTouch", "-Xms" + heap + "m", "-Xmx" + heap + "m"));
+                List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
+        flags.addAll(List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + mebibytes + "m", "-Xmx" + maxMebibytes + "m"));
         return flags;
     }
 
     /// Nobody waits for a watcher, so it trades pauses for the collector with the least overhead.
     private List<String> compact() {
-        return List.of(
+        var flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
                 "-Xmn64m",
                 "-Xms" + (96 + stateMebibytes()) + "m",
                 "-Xmx" + (256 + stateMebibytes() * 5 / 4) + "m",
-                "-XX:ReservedCodeCacheSize=64m");
+                "-XX:ReservedCodeCacheSize=64m"));
+        if (IS_LINUX) flags.add("-XX:+UseTransparentHugePages");
+        return flags;
     }
 
     private long stateMebibytes() {

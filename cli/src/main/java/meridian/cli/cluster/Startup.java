@@ -2,11 +2,13 @@ package meridian.cli.cluster;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -32,8 +34,7 @@ public final class Startup {
     /// Starts those that are not running, and returns once all are serving. On failure it stops what it started.
     public void bringUp(List<Entry> wanted) throws IOException, InterruptedException {
         try {
-            for (Entry process : wanted) launch(process);
-            await(wanted, true);
+            start(wanted, true);
         } catch (IOException | RuntimeException e) {
             started.values().forEach(Process::destroyForcibly);
             for (Process process : started.values()) process.waitFor();
@@ -43,8 +44,7 @@ public final class Startup {
 
     /// Starts those that are not running, and returns once all take calls, however far behind they are.
     public void startListening(List<Entry> wanted) throws IOException, InterruptedException {
-        for (Entry process : wanted) launch(process);
-        await(wanted, false);
+        start(wanted, false);
     }
 
     /// Returns once all are serving, whoever started them.
@@ -52,8 +52,15 @@ public final class Startup {
         await(wanted, true);
     }
 
-    private void launch(Entry process) throws IOException {
-        if (processes.find(process).isEmpty()) started.put(process, processes.start(process));
+    private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
+        Optional<StartupCache> cache = StartupCache.ofThisBuild();
+        boolean isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
+        if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();
+        for (Entry process : wanted) {
+            if (processes.find(process).isEmpty()) started.put(process, processes.start(process));
+        }
+        await(wanted, untilServing);
+        if (cache.isPresent() && !isFirstStart) cache.get().makeInBackground();
     }
 
     private void await(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
@@ -64,7 +71,7 @@ public final class Startup {
             while (true) {
                 if (waiting.removeAll(ready(http, waiting, untilServing))) lastArrivalNanos = System.nanoTime();
                 requireAlive();
-                started.forEach((process, child) -> Priority.applyToSession(process.kind(), child.pid()));
+                started.forEach((process, child) -> Priority.applyToSession(Priority.niceness(process.kind()), child.pid()));
                 if (waiting.isEmpty()) return;
                 if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
                 progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");

@@ -16,6 +16,7 @@ import meridian.cli.cluster.Machine;
 import meridian.cli.cluster.Ports;
 import meridian.cli.cluster.Processes;
 import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,7 +49,7 @@ public final class DemoCommand implements Subcommand {
         } catch (IOException | ExecutionException | RuntimeException e) {
             throw new CommandFailure("the demo failed: " + Causes.describe(e) + "; its logs are in " + dir, e);
         }
-        if (keep == null) delete(dir);
+        if (keep == null) PathUtils.deleteDirectory(dir);
         return 0;
     }
 
@@ -59,12 +60,6 @@ public final class DemoCommand implements Subcommand {
             new Processes(cluster).stop(cluster.processes());
         } catch (IOException | InterruptedException e) {
             Terminal.note("meridian: could not stop the cluster in " + dir + ": " + Causes.describe(e));
-        }
-    }
-
-    private static void delete(Path dir) throws IOException {
-        try (Stream<Path> paths = Files.walk(dir)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
         }
     }
 }

@@ -12,6 +12,7 @@ public record Launch(Path settings, @Nullable Path data) {
     public static void serve(String[] arguments, Consumer<Launch> start) throws InterruptedException {
         JsonLog.install("starting");
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
+        HeapToucher.start();
         start.accept(parse(arguments));
         Thread.currentThread().join();
     }
