@@ -14,7 +14,8 @@ import meridian.cli.cluster.ClusterFile.Entry;
 
 /// The command line that runs one of a cluster's processes.
 final class JavaCommand {
-    private static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
     private static final String COMMAND_MAIN = "meridian.cli.Main";
     private static final String NODE_MAIN = "meridian.node.NodeMain";
     private static final String GATEWAY_MAIN = "meridian.gateway.GatewayMain";

@@ -15,6 +15,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static final int ROOMY_CORES_PER_PROCESS = 4;
 
     private static final long MAX_ROOMY_HEAP_MEBIBYTES = 4 * 1024;
+    private static final long MAX_ROOMY_SLACK_MEBIBYTES = 3 * 1024;
 
     /// From this many processes for each core, the optimising compilers alone would keep the host busy for minutes.
     private static final double STARVED_PROCESSES_PER_CORE = 2.5;
@@ -51,7 +52,8 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         return flags;
     }
 
-    /// For the run that makes the start-up cache, whose objects must be laid out as in every JVM that reads it. With the
+    /// For the run that makes the start-up cache, whose objects must be laid out as in every JVM that reads it. With
+    /// the
     /// vector module JDK 25 leaves the classes unlinked, and only such a cache suits JVMs both with it and without.
     static List<String> training(Path cache) {
         var flags = new ArrayList<>(COMMON);
@@ -59,6 +61,8 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         flags.addAll(List.of(VECTOR_MODULE, "-XX:AOTCacheOutput=" + cache));
         // Machine code in the cache would tie it to this processor, and a virtual machine can be moved to another.
         flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
+        // A record of this run's compilations would keep the same methods from the optimising compiler for good.
+        flags.add("-XX:-AOTRecordTraining");
         return flags;
     }
 
@@ -88,9 +92,10 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         return flags;
     }
 
+    /// What a collector needs above the state depends on the rate, and not on the size of the ledger.
     private List<String> roomy(long usualMebibytes) {
         long share = Math.min(machine.memoryMebibytes() / 4 / neighbours, MAX_ROOMY_HEAP_MEBIBYTES);
-        long heap = Math.max(usualMebibytes * 2 + 1024, share);
+        long heap = Math.max(usualMebibytes + Math.min(usualMebibytes + 1024, MAX_ROOMY_SLACK_MEBIBYTES), share);
         return shortPauses(heap, heap);
     }
 
@@ -99,7 +104,10 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static List<String> shortPauses(long mebibytes, long maxMebibytes) {
         var flags = new ArrayList<>(
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
-        flags.addAll(List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + mebibytes + "m", "-Xmx" + maxMebibytes + "m"));
+        flags.addAll(List.of(
+                flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING,
+                "-Xms" + mebibytes + "m",
+                "-Xmx" + maxMebibytes + "m"));
         return flags;
     }
 

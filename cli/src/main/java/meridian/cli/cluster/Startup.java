@@ -71,7 +71,8 @@ public final class Startup {
             while (true) {
                 if (waiting.removeAll(ready(http, waiting, untilServing))) lastArrivalNanos = System.nanoTime();
                 requireAlive();
-                started.forEach((process, child) -> Priority.applyToSession(Priority.niceness(process.kind()), child.pid()));
+                started.forEach(
+                        (process, child) -> Priority.applyToSession(Priority.niceness(process.kind()), child.pid()));
                 if (waiting.isEmpty()) return;
                 if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
                 progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");

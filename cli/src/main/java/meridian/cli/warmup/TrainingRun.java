@@ -1,5 +1,7 @@
 package meridian.cli.warmup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,7 +86,7 @@ public final class TrainingRun {
         try (var http = new ClusterHttp(cluster)) {
             load(http);
             Entry firstLeader = cluster.nodes().getFirst();
-            nodes.remove(firstLeader).close();
+            requireNonNull(nodes.remove(firstLeader)).close();
             load(http);
             start(firstLeader);
             load(http);

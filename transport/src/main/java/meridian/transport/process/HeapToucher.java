@@ -11,10 +11,11 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Has Linux back the heap with memory while the process starts to serve. A first touch can take a virtual machine
+/// Has Linux back the heap with memory once the process listens. A first touch can take a virtual machine
 /// seconds for each gigabyte, which is too slow to leave to a payment, and which `-XX:+AlwaysPreTouch` would add to
 /// every restart. The kernel changes no content, so this is safe beside running threads.
 final class HeapToucher {
@@ -25,7 +26,8 @@ final class HeapToucher {
     /// Early in a JVM's life, only the heap and the collector's tables are this large.
     private static final long MIN_MAPPING_BYTES = 16 << 20;
 
-    /// A call holds up any thread that wants to map memory.
+    /// A call holds up any thread that wants to map memory, so calls are small, have pauses between them, and wait
+    /// for the end of start-up, which maps memory hundreds of times.
     private static final long STEP_BYTES = 2 << 20;
 
     record Mapping(long start, long end) {}
@@ -48,8 +50,8 @@ final class HeapToucher {
         return maps.stream()
                 .map(ANONYMOUS_MAPPING::matcher)
                 .filter(Matcher::matches)
-                .map(line ->
-                        new Mapping(Long.parseUnsignedLong(line.group(1), 16), Long.parseUnsignedLong(line.group(2), 16)))
+                .map(line -> new Mapping(
+                        Long.parseUnsignedLong(line.group(1), 16), Long.parseUnsignedLong(line.group(2), 16)))
                 .filter(mapping -> mapping.end() - mapping.start() >= MIN_MAPPING_BYTES)
                 .toList();
     }
@@ -62,8 +64,11 @@ final class HeapToucher {
                 FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         for (Mapping mapping : mappings) {
             for (long at = mapping.start(); at < mapping.end(); at += STEP_BYTES) {
-                int status = (int) madvise.invokeExact(at, Math.min(STEP_BYTES, mapping.end() - at), MADV_POPULATE_WRITE);
+                long startNanos = System.nanoTime();
+                int status =
+                        (int) madvise.invokeExact(at, Math.min(STEP_BYTES, mapping.end() - at), MADV_POPULATE_WRITE);
                 if (status != 0) throw new IOException("madvise failed, as it does before Linux 5.14");
+                LockSupport.parkNanos((System.nanoTime() - startNanos) / 2);
             }
         }
     }

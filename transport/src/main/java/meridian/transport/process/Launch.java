@@ -12,8 +12,8 @@ public record Launch(Path settings, @Nullable Path data) {
     public static void serve(String[] arguments, Consumer<Launch> start) throws InterruptedException {
         JsonLog.install("starting");
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
-        HeapToucher.start();
         start.accept(parse(arguments));
+        HeapToucher.start();
         Thread.currentThread().join();
     }
 
