@@ -57,7 +57,7 @@ def step(name):
 class Bank:
     def __init__(self, consortium, name, folder):
         self.name, self.folder, self.core = name, consortium.root / folder, f"core-{name}"
-        self.consortium = consortium
+        self.consortium, self.is_admitted = consortium, False
         self.ports = iter(consortium.ports())
 
     def port(self):
@@ -161,10 +161,12 @@ class Consortium:
         at_once(lambda bank: bank.run("genesis", "build", "--currency=EUR", "--accounts-file", accounts, *described),
                 self.founders)
         endorsed = [bank.publish(".endorsement.json") for bank in self.founders]
+        for bank in self.founders:
+            bank.is_admitted = True
         at_once(lambda bank: bank.run("genesis", "accept", "--gateway-port", bank.port(), *endorsed), self.founders)
 
     def supermajority(self):
-        return self.members[:len(self.members) * 2 // 3 + 1]
+        return self.members[:len({bank.name for bank in self.everyone if bank.is_admitted}) * 2 // 3 + 1]
 
     def approved(self, proposer, signers, *words):
         """Each bank signs its own copy of the proposal."""
@@ -177,13 +179,14 @@ class Consortium:
     def enact(self, proposer, *words):
         proposer.run("enact", *self.approved(proposer, self.supermajority(), *words))
 
-    def join(self, bank, sponsor):
+    def join(self, bank, sponsor, *up_options):
         roster = self.shared / f"roster-for-{bank.folder.name}.json"
         sponsor.run("roster", "export", roster)
         genesis, balances = (shutil.copy(sponsor.folder / name, self.shared) for name in ("genesis.json", "opening.balances"))
         bank.run("genesis", "join", "--genesis", genesis, "--opening-balances", balances, "--roster", roster,
                  "--gateway-port", bank.port())
-        bank.run("up")
+        bank.is_admitted = True
+        bank.run("up", *up_options)
 
     def verify_receipts(self):
         genesis = self.members[-1].folder / "genesis.json"

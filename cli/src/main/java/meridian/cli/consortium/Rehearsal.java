@@ -1,5 +1,7 @@
 package meridian.cli.consortium;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.io.IOException;
@@ -63,7 +65,7 @@ final class Rehearsal {
         ProvenRoster banks = provenRoster();
         var reports = new Reports(
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
-        List<Commit> ends = play(reports, members.isEmpty() ? reports.defaultMembers() : members);
+        List<Commit> ends = play(reports, members.isEmpty() ? reports.defaultMembers(cheatingBanks()) : members);
         var order = new Restart.Order(ends);
         return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order);
     }
@@ -93,6 +95,10 @@ final class Rehearsal {
 
     /// Executes the tail and then the restart's own block, and returns the results that end an epoch.
     private List<Commit> play(Reports reports, List<String> members) {
+        for (String member : members) {
+            int bank = base.roster().requireNode(member).bank();
+            require(!cheatingBanks().contains(bank), node.name() + " holds a proof against the bank of " + member + ", which cannot have a seat");
+        }
         reports.tailAfter(base.commit(), System.currentTimeMillis()).forEach(this::execute);
         reports.all().forEach(this::requireKept);
         Commit last = executed.isEmpty() ? base.commit() : executed.lastEntry().getValue();
@@ -104,6 +110,14 @@ final class Rehearsal {
                 end.endsEpoch(),
                 "these nodes cannot form a committee: each must be of a different bank in good standing");
         return List.copyOf(executed.values()).stream().filter(Commit::endsEpoch).toList();
+    }
+
+    /// A halt comes before the ledger can convict anyone, so the roster does not show these yet.
+    private Set<Integer> cheatingBanks() {
+        return node.provedCheats().stream()
+                .filter(base.roster().committee().members()::contains)
+                .map(cheat -> base.roster().requireNode(cheat.name()).bank())
+                .collect(Collectors.toSet());
     }
 
     private Commit execute(Block block) {

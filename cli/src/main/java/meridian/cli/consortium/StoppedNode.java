@@ -1,5 +1,8 @@
 package meridian.cli.consortium;
 
+import meridian.replica.audit.CaseFiles;
+import meridian.protocol.evidence.Charge;
+import meridian.protocol.committee.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +69,11 @@ final class StoppedNode implements AutoCloseable {
         var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
         store.open(EpochChain.of(cluster.genesis(), Ed25519.SCHEME));
         return store.holdings().newest();
+    }
+
+    /// The members that it holds proofs against, in whichever epoch.
+    List<Member> provedCheats() {
+        return new CaseFiles(platform.disk()).charges().stream().map(Charge::culprit).toList();
     }
 
     List<Block> committedAbove(long height) {

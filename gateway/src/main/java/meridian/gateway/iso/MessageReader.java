@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import java.util.stream.Stream;
+import java.text.Normalizer;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -35,7 +37,7 @@ final class MessageReader {
     private final XMLStreamReader2 xml;
     private final int maxTransactions;
     private final Map<Field, String> values = new EnumMap<>(Field.class);
-    private final Map<References, Integer> timesSeen = new HashMap<>();
+    private final Map<List<String>, Integer> timesSeen = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
     private String currency = "";
 
@@ -108,15 +110,15 @@ final class MessageReader {
     /// Only identifiers go in. With an amount or a time, a resend that differs in one would be paid again, where now
     /// it is a conflict. Transactions that share all their identifiers are told apart by their order.
     private UUID derivedId(References references) {
-        String messageId = required(Field.MESSAGE_ID);
-        int occurrence = timesSeen.merge(references, 1, Integer::sum);
-        Hash hash = Sha256.of(
-                "pacs.008-id/1",
-                out -> out.text(messageId)
-                        .text(references.instruction())
-                        .text(references.endToEnd())
-                        .text(references.transaction())
-                        .u32(occurrence));
+        var identifiers = Stream.of(required(Field.MESSAGE_ID), references.instruction(), references.endToEnd(), references.transaction())
+                // A system on the way may have changed how an accent or a space is encoded.
+                .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
+                .toList();
+        int occurrence = timesSeen.merge(identifiers, 1, Integer::sum);
+        Hash hash = Sha256.of("pacs.008-id/1", out -> {
+            identifiers.forEach(out::text);
+            out.u32(occurrence);
+        });
         // Version 8, so that it can never equal a UETR, which is version 4.
         return new UUID((hash.a() & ~0xF000L) | 0x8000L, (hash.b() & ~(1L << 62)) | Long.MIN_VALUE);
     }

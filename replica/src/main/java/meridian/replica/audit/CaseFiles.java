@@ -17,7 +17,7 @@ import meridian.replica.port.Disk;
 
 /// Proofs and alarms on disk, one small checksummed file each, so that damage to one costs only that one. Other nodes
 /// send their proofs again whenever this one connects.
-final class CaseFiles {
+public final class CaseFiles {
     private static final System.Logger LOG = System.getLogger(CaseFiles.class.getName());
     private static final String FOLDER = "evidence";
     private static final String PROOF = ".proof";
@@ -28,11 +28,11 @@ final class CaseFiles {
 
     private final Disk folder;
 
-    CaseFiles(Disk data) {
+    public CaseFiles(Disk data) {
         folder = data.folder(FOLDER);
     }
 
-    List<Charge> charges() {
+    public List<Charge> charges() {
         return loadAll(PROOF, Charge::read);
     }
 

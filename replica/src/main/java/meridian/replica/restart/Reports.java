@@ -1,5 +1,6 @@
 package meridian.replica.restart;
 
+import java.util.Set;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.Comparator;
@@ -85,8 +86,10 @@ public final class Reports {
 
     /// One offered node for each of as many banks as there are seats now: those that have the ledger first, and
     /// among them the present members.
-    public List<String> defaultMembers() {
-        var banks = new HashSet<Integer>();
+    ///
+    /// @param excluded the indexes of banks that get no seat
+    public List<String> defaultMembers(Set<Integer> excluded) {
+        var banks = new HashSet<>(excluded);
         return reports.stream()
                 .sorted(Comparator.comparing((Report report) -> report.certificate() == null)
                         .thenComparing(

@@ -28,8 +28,11 @@ public record SettingsFile(Path location) {
     }
 
     public Path path(JsonNode json, String field) {
+        String text = Json.text(json, field);
+        // A stray space would name a new, empty data folder.
+        MalformedException.require(!text.isEmpty() && text.equals(text.strip()), "'" + field + "' is empty, or has a space at one end");
         try {
-            return location.toAbsolutePath().resolveSibling(Json.text(json, field));
+            return location.toAbsolutePath().resolveSibling(text);
         } catch (InvalidPathException _) {
             throw new MalformedException("'" + field + "' is not a path");
         }

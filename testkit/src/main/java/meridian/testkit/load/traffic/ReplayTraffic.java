@@ -1,5 +1,6 @@
 package meridian.testkit.load.traffic;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -24,7 +25,9 @@ public final class ReplayTraffic implements Traffic {
     /// Leaves out the rows that are due after `limitNanos`. Rows that are due together keep the file's order.
     public ReplayTraffic(Path file, Spellings spellings, long limitNanos) throws IOException {
         spellings.banks().forEach(_ -> byBank.add(new ArrayList<>()));
+        var points = new Points();
         CsvInput.read(file, COLUMNS, cells -> {
+            points.see(cells);
             UUID id = cells.get("id", Spellings::id);
             var row = new Row(
                     cells.get("at_ms", ReplayTraffic::nanos),
@@ -36,7 +39,27 @@ public final class ReplayTraffic implements Traffic {
             if (row.dueNanos <= limitNanos)
                 byBank.get(AccountId.bankOf(row.from)).add(row);
         });
+        points.requireDecimal();
         byBank.forEach(rows -> rows.sort(Comparator.comparingLong(Row::dueNanos)));
+    }
+
+    /// A time such as `3.750` may be in thousands, unless another time in the file has a point that cannot be.
+    private static final class Points {
+        private static final Pattern THOUSANDS = Pattern.compile("[1-9][0-9]{0,2}\\.[0-9]{3}");
+
+        private @Nullable RuntimeException doubt;
+        private boolean isDecimal;
+
+        void see(CsvInput.Row row) {
+            String time = row.text("at_ms");
+            if (isDecimal || time.indexOf('.') < 0) return;
+            isDecimal = !THOUSANDS.matcher(time).matches();
+            if (doubt == null) doubt = row.failure("at_ms " + time + " is ambiguous; write whole milliseconds, with no point");
+        }
+
+        void requireDecimal() {
+            if (doubt != null && !isDecimal) throw doubt;
+        }
     }
 
     private static long nanos(String millis) {
