@@ -57,7 +57,7 @@ def step(name):
 class Bank:
     def __init__(self, consortium, name, folder):
         self.name, self.folder, self.core = name, consortium.root / folder, f"core-{name}"
-        self.consortium, self.is_admitted = consortium, False
+        self.consortium = consortium
         self.ports = iter(consortium.ports())
 
     def port(self):
@@ -133,6 +133,7 @@ class Consortium:
         self.base_port, self.everyone, self.receipts = arguments.base_port, [], []
         self.founders = [self.bank(name) for name in FOUNDERS[:arguments.founders]]
         self.members = list(self.founders)
+        self.admitted = {bank.name for bank in self.founders}
 
     def __enter__(self):
         subprocess.run([MERIDIAN, "--help"], check=True, stdout=subprocess.DEVNULL)
@@ -161,12 +162,10 @@ class Consortium:
         at_once(lambda bank: bank.run("genesis", "build", "--currency=EUR", "--accounts-file", accounts, *described),
                 self.founders)
         endorsed = [bank.publish(".endorsement.json") for bank in self.founders]
-        for bank in self.founders:
-            bank.is_admitted = True
         at_once(lambda bank: bank.run("genesis", "accept", "--gateway-port", bank.port(), *endorsed), self.founders)
 
     def supermajority(self):
-        return self.members[:len({bank.name for bank in self.everyone if bank.is_admitted}) * 2 // 3 + 1]
+        return self.members[:len(self.admitted) * 2 // 3 + 1]
 
     def approved(self, proposer, signers, *words):
         """Each bank signs its own copy of the proposal."""
@@ -185,7 +184,7 @@ class Consortium:
         genesis, balances = (shutil.copy(sponsor.folder / name, self.shared) for name in ("genesis.json", "opening.balances"))
         bank.run("genesis", "join", "--genesis", genesis, "--opening-balances", balances, "--roster", roster,
                  "--gateway-port", bank.port())
-        bank.is_admitted = True
+        self.admitted.add(bank.name)
         bank.run("up", *up_options)
 
     def verify_receipts(self):

@@ -20,6 +20,7 @@ import meridian.protocol.wire.MalformedException;
 public final class Processes {
     private static final Duration GRACE = Duration.ofSeconds(8);
     private static final Duration POLL = Duration.ofMillis(20);
+    private static final String STOPPING = "stopping: ";
     private static final int LOG_TAIL_BYTES = 4096;
 
     private final Cluster cluster;
@@ -75,8 +76,24 @@ public final class Processes {
         return !nodes.isEmpty() && nodes.stream().noneMatch(node -> Files.exists(pidFileOf(node)));
     }
 
+    /// The reason that a process of this machine gave for stopping by itself, unless it has been started since.
+    public Optional<String> whyItStopped(Entry process) {
+        if (!Files.exists(pidFileOf(process)) || find(process).isPresent()) return Optional.empty();
+        try {
+            return Optional.of(lastMessage(process))
+                    .filter(message -> message.startsWith(STOPPING))
+                    .map(message -> message.substring(STOPPING.length()));
+        } catch (IOException noLog) {
+            return Optional.empty();
+        }
+    }
+
     /// The last line of the log, where a process that ends by itself gives its reason.
     public String lastWords(Entry process) throws IOException {
+        return lastMessage(process).replaceFirst("^" + STOPPING, "");
+    }
+
+    private String lastMessage(Entry process) throws IOException {
         try (var log = new RandomAccessFile(cluster.logOf(process).toFile(), "r")) {
             var tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
             log.seek(log.length() - tail.length);
@@ -88,7 +105,7 @@ public final class Processes {
     /// Our own lines are JSON, and the JVM's are not.
     private static String messageOf(String line) {
         try {
-            return Json.text(Json.parse(line.getBytes(UTF_8)), "message").replaceFirst("^stopping: ", "");
+            return Json.text(Json.parse(line.getBytes(UTF_8)), "message");
         } catch (MalformedException plainText) {
             return line;
         }

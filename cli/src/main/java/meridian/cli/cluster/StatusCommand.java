@@ -58,14 +58,19 @@ public final class StatusCommand implements Subcommand {
                     stateOf(node)));
         }
         for (JsonNode gateway : status.path("gateways")) {
-            String state = gateway.path("serving").asBoolean() ? "up" : isUp(gateway) ? "up, not serving" : "DOWN";
+            String state =
+                    gateway.path("serving").asBoolean() ? "up" : isUp(gateway) ? "up, not serving" : down(gateway);
             out.println(ROW.formatted(text(gateway, "name"), "", "gateway", "", "", state));
         }
     }
 
     private static String stateOf(JsonNode node) {
-        if (!isUp(node)) return "DOWN";
+        if (!isUp(node)) return down(node);
         return node.hasNonNull("stalled") ? "up, " + text(node.path("stalled"), "reason") : "up";
+    }
+
+    private static String down(JsonNode process) {
+        return process.has("stopped") ? "DOWN: " + text(process, "stopped") : "DOWN";
     }
 
     private static boolean isUp(JsonNode process) {

@@ -138,7 +138,7 @@ public final class Survey {
         ObjectNode json = Json.object().put("name", node.name()).put("bank", node.bank());
         json.put("up", report != null).put("role", roleOf(node));
         json.putNull("height").putNull("lag").putNull("state_root");
-        if (report == null) return json;
+        if (report == null) return withWhyItStopped(node, json);
         json.put("lag", height() - report.path("height").asLong(0));
         for (Map.Entry<String, JsonNode> field : report.properties()) {
             if (!List.of("name", "role", "roles", "committee").contains(field.getKey())) {
@@ -149,9 +149,15 @@ public final class Survey {
     }
 
     private ObjectNode gateway(Entry gateway) {
-        return Json.object()
+        ObjectNode json = Json.object()
                 .put("name", gateway.name())
                 .put("up", gatewayHealth.containsKey(gateway))
                 .put("serving", gatewayHealth.getOrDefault(gateway, 0) == 200);
+        return gatewayHealth.containsKey(gateway) ? json : withWhyItStopped(gateway, json);
+    }
+
+    private ObjectNode withWhyItStopped(Entry process, ObjectNode json) {
+        new Processes(cluster).whyItStopped(process).ifPresent(reason -> json.put("stopped", reason));
+        return json;
     }
 }

@@ -1,7 +1,5 @@
 package meridian.cli.consortium;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.io.IOException;
@@ -10,8 +8,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.protocol.act.Act;
@@ -97,7 +97,9 @@ final class Rehearsal {
     private List<Commit> play(Reports reports, List<String> members) {
         for (String member : members) {
             int bank = base.roster().requireNode(member).bank();
-            require(!cheatingBanks().contains(bank), node.name() + " holds a proof against the bank of " + member + ", which cannot have a seat");
+            require(
+                    !cheatingBanks().contains(bank),
+                    node.name() + " holds a proof against the bank of " + member + ", which cannot have a seat");
         }
         reports.tailAfter(base.commit(), System.currentTimeMillis()).forEach(this::execute);
         reports.all().forEach(this::requireKept);

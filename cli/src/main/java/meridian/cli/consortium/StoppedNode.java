@@ -1,8 +1,5 @@
 package meridian.cli.consortium;
 
-import meridian.replica.audit.CaseFiles;
-import meridian.protocol.evidence.Charge;
-import meridian.protocol.committee.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +17,14 @@ import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.chain.Block;
+import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.evidence.Charge;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.replica.audit.CaseFiles;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
@@ -73,7 +73,8 @@ final class StoppedNode implements AutoCloseable {
 
     /// The members that it holds proofs against, in whichever epoch.
     List<Member> provedCheats() {
-        return new CaseFiles(platform.disk()).charges().stream().map(Charge::culprit).toList();
+        return new CaseFiles(platform.disk())
+                .charges().stream().map(Charge::culprit).toList();
     }
 
     List<Block> committedAbove(long height) {

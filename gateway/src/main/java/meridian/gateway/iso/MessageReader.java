@@ -1,8 +1,7 @@
 package meridian.gateway.iso;
 
-import java.util.stream.Stream;
-import java.text.Normalizer;
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import meridian.gateway.iso.Field.Step;
@@ -110,7 +110,11 @@ final class MessageReader {
     /// Only identifiers go in. With an amount or a time, a resend that differs in one would be paid again, where now
     /// it is a conflict. Transactions that share all their identifiers are told apart by their order.
     private UUID derivedId(References references) {
-        var identifiers = Stream.of(required(Field.MESSAGE_ID), references.instruction(), references.endToEnd(), references.transaction())
+        var identifiers = Stream.of(
+                        required(Field.MESSAGE_ID),
+                        references.instruction(),
+                        references.endToEnd(),
+                        references.transaction())
                 // A system on the way may have changed how an accent or a space is encoded.
                 .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
                 .toList();

@@ -35,7 +35,8 @@ public final class Json {
             require(root.isObject(), "expected a JSON object");
             return root;
         } catch (JacksonException e) {
-            String where = e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
+            String where =
+                    e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
             throw new MalformedException("not valid JSON" + where + ": "
                     + e.getOriginalMessage().lines().findFirst().orElse(""));
         }

@@ -1,12 +1,12 @@
 package meridian.replica.restart;
 
-import java.util.Set;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;

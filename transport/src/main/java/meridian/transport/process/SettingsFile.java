@@ -30,7 +30,8 @@ public record SettingsFile(Path location) {
     public Path path(JsonNode json, String field) {
         String text = Json.text(json, field);
         // A stray space would name a new, empty data folder.
-        MalformedException.require(!text.isEmpty() && text.equals(text.strip()), "'" + field + "' is empty, or has a space at one end");
+        MalformedException.require(
+                !text.isEmpty() && text.equals(text.strip()), "'" + field + "' is empty, or has a space at one end");
         try {
             return location.toAbsolutePath().resolveSibling(text);
         } catch (InvalidPathException _) {

@@ -1,6 +1,5 @@
 package meridian.testkit.load.traffic;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.regex.Pattern;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
 
 /// Transfers from a CSV file with the columns `at_ms,id,from,to,amount`.
 public final class ReplayTraffic implements Traffic {
@@ -54,7 +54,8 @@ public final class ReplayTraffic implements Traffic {
             String time = row.text("at_ms");
             if (isDecimal || time.indexOf('.') < 0) return;
             isDecimal = !THOUSANDS.matcher(time).matches();
-            if (doubt == null) doubt = row.failure("at_ms " + time + " is ambiguous; write whole milliseconds, with no point");
+            if (doubt == null)
+                doubt = row.failure("at_ms " + time + " is ambiguous; write whole milliseconds, with no point");
         }
 
         void requireDecimal() {
