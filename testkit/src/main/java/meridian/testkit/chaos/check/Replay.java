@@ -21,6 +21,14 @@ import meridian.testkit.load.check.Balances;
 /// Does the ledger's sums again from its exported transfers, and notes where each of our ids ended up. That takes
 /// eight bytes for each id and for each account.
 final class Replay {
+    /// @param payer its slot among the plan's accounts, or negative, as is `payee`
+    record Row(long place, Plan.Transfer transfer, int payer, int payee, String reason) {
+        @Override
+        public String toString() {
+            return transfer + " " + Place.describe(place) + " " + reason;
+        }
+    }
+
     private final Plan plan;
     private final Spellings spellings;
     private final Sent sent;
@@ -44,26 +52,29 @@ final class Replay {
         reads.addAll(sent.reads());
     }
 
-    /// Takes the next row of `height,index,id,from,to,amount,status,reason`.
-    void accept(String[] row) {
-        rows++;
-        Status status = Status.of(row[6]);
-        long place = Place.of(Long.parseLong(row[0]), Integer.parseInt(row[1]), status);
-        boolean ascends = Place.position(place) > Place.position(lastPlace);
-        findings.require(NOT_REORDERED, ascends, () -> "the export goes back at " + String.join(",", row));
-        lastPlace = place;
-        checkReadsBelow(Place.height(place));
+    /// Reads `height,index,id,from,to,amount,status,reason`, on any thread.
+    Row parse(String[] cells) {
+        long place = Place.of(Long.parseLong(cells[0]), Integer.parseInt(cells[1]), Status.of(cells[6]));
+        UUID id = UUID.fromString(cells[2]);
+        if (!Place.isTransfer(place)) return new Row(place, new Plan.Transfer(id, 0, 0, 0), -1, -1, "");
+        long from = spellings.account(cells[3]).key();
+        long to = spellings.account(cells[4]).key();
+        var transfer = new Plan.Transfer(id, from, to, RecordFolder.signed(cells[5], spellings.decimals()));
+        return new Row(
+                place, transfer, plan.accounts().slotOf(from), plan.accounts().slotOf(to), cells[7]);
+    }
 
-        UUID id = UUID.fromString(row[2]);
-        boolean isOurs = plan.isOurs(id) && note(id, place);
-        if (status == Status.CANCELLED) return;
-        var transfer = new Plan.Transfer(
-                id,
-                spellings.account(row[3]).key(),
-                spellings.account(row[4]).key(),
-                RecordFolder.signed(row[5], spellings.decimals()));
-        if (isOurs) checkAgainstPlan(transfer, status, row);
-        if (status == Status.APPLIED) move(transfer, Place.height(place));
+    void accept(Row row) {
+        rows++;
+        boolean ascends = Place.position(row.place()) > Place.position(lastPlace);
+        findings.require(NOT_REORDERED, ascends, () -> "the export goes back at " + row);
+        lastPlace = row.place();
+        checkReadsBelow(Place.height(row.place()));
+
+        UUID id = row.transfer().id();
+        boolean isOurs = plan.isOurs(id) && note(id, row.place());
+        if (isOurs && Place.isTransfer(row.place())) checkAgainstPlan(row);
+        if (Place.status(row.place()) == Status.APPLIED) move(row);
     }
 
     void finish(Balances closing) {
@@ -102,20 +113,23 @@ final class Replay {
         return isFirst;
     }
 
-    private void checkAgainstPlan(Plan.Transfer transfer, Status status, String[] row) {
+    private void checkAgainstPlan(Row row) {
+        Plan.Transfer transfer = row.transfer();
         Plan.Transfer planned = plan.transfer(Plan.bankOf(transfer.id()), Plan.serialOf(transfer.id()));
-        findings.require(NOT_LOST, planned.equals(transfer), () -> String.join(",", row) + " was sent as " + planned);
-        if (status != Status.DECLINED) return;
+        findings.require(NOT_LOST, planned.equals(transfer), () -> row + " was sent as " + planned);
+        if (Place.status(row.place()) != Status.DECLINED) return;
         long balance = balances[plan.accounts().slotOf(planned.from())];
         findings.require(
                 NO_OVERDRAFT,
-                row[7].equals("insufficient_funds") && balance < planned.minorUnits(),
-                () -> String.join(",", row) + " although the payer has " + spellings.format(Math.max(0, balance)));
+                row.reason().equals("insufficient_funds") && balance < planned.minorUnits(),
+                () -> row + " although the payer has " + spellings.format(Math.max(0, balance)));
     }
 
-    private void move(Plan.Transfer transfer, long height) {
-        int payer = plan.accounts().slotOf(transfer.from());
-        int payee = plan.accounts().slotOf(transfer.to());
+    private void move(Row row) {
+        Plan.Transfer transfer = row.transfer();
+        long height = Place.height(row.place());
+        int payer = row.payer();
+        int payee = row.payee();
         if (payer >= 0) {
             balances[payer] -= transfer.minorUnits();
             findings.require(

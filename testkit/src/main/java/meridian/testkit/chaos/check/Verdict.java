@@ -38,7 +38,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         outside.consequences().forEach(service::learn);
 
         var ledger = new Replay(plan, spellings, opening, sent, statements, findings);
-        folder.readRows(RecordFolder.TRANSFERS, ledger::accept);
+        folder.readRows(RecordFolder.TRANSFERS, ledger::parse, ledger::accept);
         ledger.finish(folder.balances(RecordFolder.CLOSING, spellings));
         statements.check(findings);
 

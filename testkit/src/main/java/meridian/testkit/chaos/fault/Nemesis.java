@@ -226,15 +226,12 @@ public final class Nemesis {
         int choice = dice.nextInt(3);
         if (choice == 0) levers.pause(process);
         if (choice == 1) levers.kill(List.of(process));
-        office.takeOver(spare);
-        sleep(3000, 6000);
+        office.takeOver(spare, banks.indexOf(spare.bank()), fromMicros);
+        sleep(2000, 5000);
         levers.heal(List.of(process));
-        if (choice < 2) excuse(fromMicros, entry -> entry.name().equals(writer.name()));
+        if (choice < 2) excuse(fromMicros, entry -> entry.name().equals(writer.name()) && !entry.equals(writer));
         sleep(1000, 3000);
-        office.takeOver(writer);
-        // Calls to the spare may be under way until then.
-        sleep(5000, 6000);
-        recorder.add(at -> new Event.Takeover(at, fromMicros, banks.indexOf(spare.bank())));
+        office.takeOver(writer, banks.indexOf(spare.bank()), recorder.nowMicros());
     }
 
     /// None of this excuses a gap in service.

@@ -3,12 +3,14 @@ package meridian.testkit.chaos.fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import meridian.cli.Main;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
 
@@ -17,6 +19,7 @@ import meridian.testkit.chaos.history.Recorder;
 /// @param writers the gateway to which each bank's callers send
 record Office(Cluster cluster, Recorder recorder, Map<String, Entry> writers) {
     private static final int PORTS_PER_PROCESS = 3;
+    private static final Duration LONGEST_CALL = Duration.ofSeconds(5);
     private static final int SUCCEEDS = 0;
     private static final int FAILS = 1;
 
@@ -30,9 +33,15 @@ record Office(Cluster cluster, Recorder recorder, Map<String, Entry> writers) {
         return spares().getFirst();
     }
 
-    void takeOver(Entry gateway) {
+    /// Returns when no call to the old writer can be under way any more.
+    ///
+    /// @param harmedMicros since when the old writer may have been out of service
+    void takeOver(Entry gateway, int bank, long harmedMicros) throws InterruptedException {
         run(SUCCEEDS, "gateway", "takeover", gateway.bank(), gateway.name());
         writers.put(gateway.bank(), gateway);
+        recorder.add(at -> new Event.Excuse(at, harmedMicros, List.of(bank)));
+        Thread.sleep(LONGEST_CALL);
+        recorder.add(at -> new Event.Takeover(at, harmedMicros, bank));
     }
 
     void rotateKey(String bank, String kind) {

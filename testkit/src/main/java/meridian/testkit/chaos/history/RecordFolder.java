@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -36,6 +38,7 @@ public record RecordFolder(Path dir) {
             .build();
 
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final int ROWS_PER_TASK = 4096;
 
     public void write(Header header) {
         JSON.writeValue(dir.resolve("header.json"), header);
@@ -77,12 +80,20 @@ public record RecordFolder(Path dir) {
         };
     }
 
-    /// A node's CSV has no quoting, so its rows are simply split.
-    public void readRows(String table, Consumer<String[]> reader) throws IOException {
+    /// A node's CSV has no quoting, so its rows are simply split. They are parsed on all cores, and read in order.
+    public <R> void readRows(String table, Function<String[], R> parser, Consumer<R> reader) throws IOException {
         try (var file = Files.newInputStream(fileOf(table));
                 var text = new BufferedReader(
                         new InputStreamReader(new GZIPInputStream(file, BUFFER_BYTES), UTF_8), BUFFER_BYTES)) {
-            text.lines().skip(1).forEach(row -> reader.accept(row.split(",", -1)));
+            text.lines()
+                    .skip(1)
+                    .gather(Gatherers.windowFixed(ROWS_PER_TASK))
+                    .gather(Gatherers.mapConcurrent(
+                            2 * Runtime.getRuntime().availableProcessors(),
+                            rows -> rows.stream()
+                                    .map(row -> parser.apply(row.split(",", -1)))
+                                    .toList()))
+                    .forEachOrdered(rows -> rows.forEach(reader));
         }
     }
 
@@ -90,7 +101,7 @@ public record RecordFolder(Path dir) {
     public Balances balances(String table, Spellings spellings) throws IOException {
         var keys = LongStream.builder();
         var amounts = LongStream.builder();
-        readRows(table, cells -> {
+        readRows(table, cells -> cells, cells -> {
             long key = spellings.account(cells[0]).key();
             if (Plan.isScripted(key)) return;
             keys.add(key);
