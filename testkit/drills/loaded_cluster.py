@@ -70,6 +70,10 @@ class Deployment:
         status = self.status(name)
         return status is not None and status["catchup"]["current"] and status["certificate_age_ms"] < 500
 
+    def peak_mb(self, name):
+        lines = Path("/proc", self.pid(name), "status").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 1_000_000
+
     def resident_mb(self, name):
         return int(subprocess.check_output(["ps", "-o", "rss=", "-p", self.pid(name)])) // 1024
 

@@ -1,8 +1,11 @@
 package meridian.testkit.adversary;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /// One of more than f accomplices, the leader among them, that fork the ledger at an agreed height. From there the
 /// leader streams another chain to the other half of the members. An accomplice no longer votes by itself: it signs
-/// whatever a member signs, and shows that to this member alone. So each half sees a quorum.
+/// whatever a member signs, and shows that to this member alone. It does the same for the gateways of that member's
+/// half. So each half sees a quorum.
 public final class Forker implements Adversary {
     private static final int REMEMBERED = 4096;
 
@@ -28,6 +32,7 @@ public final class Forker implements Adversary {
     private final long height;
     private final RivalChain rivals = new RivalChain();
     private final SequencedSet<Echo> echoed = new LinkedHashSet<>();
+    private final Set<Peer> gateways = new LinkedHashSet<>();
     private @Nullable Signed<?> own;
 
     public Forker(long height) {
@@ -37,6 +42,7 @@ public final class Forker implements Adversary {
     @Override
     public void outgoing(Peer to, Message message, Hands hands) {
         if (message instanceof Voted(var vote)) own = vote;
+        if (to instanceof Peer.Gateway) gateways.add(to);
         if (message instanceof Proposal proposal && isForked(proposal.signed())) {
             boolean ownHalf = hands.isInSecondHalf(to) == hands.isInSecondHalf(new Peer.Node(hands.name()));
             hands.send(to, ownHalf ? proposal : rivals.rivalOf(proposal, hands));
@@ -50,7 +56,12 @@ public final class Forker implements Adversary {
         if (own != null && message instanceof Voted(var vote) && mustEcho(from, vote, own)) {
             hands.send(from, new Voted(hands.sign(own, vote.statement())));
         } else if (own != null && message instanceof Committed(var commit) && mustEcho(from, commit, own)) {
-            hands.send(from, new Committed(hands.sign(own, commit.statement())));
+            Signed<Commit> echo = hands.sign(own, commit.statement());
+            hands.send(from, new Committed(echo));
+            for (Peer gateway : gateways) {
+                if (hands.isInSecondHalf(gateway) == hands.isInSecondHalf(from))
+                    hands.send(gateway, new Executed(echo, List.of()));
+            }
         }
         return !(message instanceof EvidenceMessage);
     }
