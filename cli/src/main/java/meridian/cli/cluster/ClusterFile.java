@@ -1,5 +1,6 @@
 package meridian.cli.cluster;
 
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -44,7 +45,8 @@ public record ClusterFile(
     }
 
     private static void requireText(String field, @Nullable String text) {
-        require(text != null && text.indexOf(0) < 0, "'" + field + "' is missing or malformed");
+        require(text != null, "'" + field + "' is missing");
+var _ = Path.of(text); // Most of these become paths, and this refuses what none can hold.
     }
 
     /// A node, or one bank's gateway.

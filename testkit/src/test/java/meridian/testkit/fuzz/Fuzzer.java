@@ -1,5 +1,6 @@
 package meridian.testkit.fuzz;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,8 +17,10 @@ import meridian.testkit.simulation.search.Mutations;
 
 /// Feeds a parser changed copies of good input. It may accept one or refuse it with its own named exception, and must
 /// never throw anything else or allocate much more than it was given. `-Dfuzz.rounds=N` searches for longer.
-final class Fuzzer {
-    interface Parser {
+///
+/// The test of a parser that is private to its package stands in that package.
+public final class Fuzzer {
+public interface Parser {
         void parse(byte[] input) throws Exception;
     }
 
@@ -59,12 +62,12 @@ final class Fuzzer {
 
     private Fuzzer() {}
 
-    static void binary(List<byte[]> samples, Class<? extends Exception> refusal, Parser parser) {
+    public static void binary(List<byte[]> samples, Class<? extends Exception> refusal, Parser parser) {
         run(samples, Mutations::of, refusal, parser);
     }
 
     /// For JSON, CSV and single values: most changes replace a whole token, so that the result gets past the syntax.
-    static void text(List<byte[]> samples, Class<? extends Exception> refusal, Parser parser) {
+    public static void text(List<byte[]> samples, Class<? extends Exception> refusal, Parser parser) {
         run(
                 samples,
                 (input, dice) -> dice.chance(0.3) ? Mutations.of(input, dice) : withOtherToken(input, dice),
@@ -72,7 +75,11 @@ final class Fuzzer {
                 parser);
     }
 
-    static void run(
+    public static List<byte[]> bytes(String... texts) {
+return Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList();
+}
+
+static void run(
             List<byte[]> samples,
             BiFunction<byte[], Dice, byte[]> change,
             Class<? extends Exception> refusal,

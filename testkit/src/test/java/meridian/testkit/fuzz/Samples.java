@@ -1,5 +1,7 @@
 package meridian.testkit.fuzz;
 
+import meridian.protocol.message.Finding;
+import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofSeconds;
 
 import java.util.ArrayList;
@@ -17,15 +19,21 @@ import meridian.testkit.simulation.Traffic;
 
 /// Real input for the parsers, from one eventful simulation: a cheat is replaced, a standby is fenced and fetches the
 /// state, and a gateway rebuilds its index.
-final class Samples {
+public final class Samples {
     private static final int OF_EACH_KIND = 12;
 
     static final Map<String, List<Message>> MESSAGES = new TreeMap<>();
-    static final Consortium CONSORTIUM = play();
+    public static final Consortium CONSORTIUM = play();
 
     private Samples() {}
 
-    static <M extends Message> List<M> messages(Class<M> type) {
+    
+
+public static ClientMessage.Reply replyWith(Class<? extends Finding> type) {
+return (ClientMessage.Reply) requireNonNull(MESSAGES.get(type.getName())).getLast();
+}
+
+static <M extends Message> List<M> messages(Class<M> type) {
         return MESSAGES.values().stream()
                 .flatMap(List::stream)
                 .filter(type::isInstance)

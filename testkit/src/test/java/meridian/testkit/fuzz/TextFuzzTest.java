@@ -1,5 +1,6 @@
 package meridian.testkit.fuzz;
 
+import static meridian.testkit.fuzz.Fuzzer.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
@@ -184,7 +185,5 @@ class TextFuzzTest {
                 input -> assertEquals(truth, verify.apply(Json.parse(input))));
     }
 
-    private static List<byte[]> bytes(String... texts) {
-        return Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList();
-    }
+    
 }

@@ -1,0 +1,30 @@
+package meridian.cli.payment;
+
+import meridian.protocol.operation.Amount;
+import meridian.testkit.fuzz.Fuzzer;
+import meridian.protocol.wire.MalformedException;
+import meridian.cli.csv.Spellings;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import static meridian.testkit.fuzz.Samples.CONSORTIUM;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferCsvFuzzTest {
+    @Test
+    void everyAmountThatIsTakenIsOneThatTheLedgerCanHold(@TempDir Path folder) {
+        var spellings = Spellings.of(CONSORTIUM.genesis());
+        String id = "3f2c1a9e-7b4d-4c6a-9e1f-0a1b2c3d4e5f";
+        var samples = Fuzzer.bytes(
+                "id,from,to,amount,currency\n" + id + ",B01-1,B02-2,\"1,250.00\",EUR\n",
+                "Amount\tID\tFrom\tTo\r\n12,5\t" + id + "\tB01-1\tB09-2\r\n");
+
+        Fuzzer.text(samples, MalformedException.class, input -> {
+            for (Line line : TransferCsv.read(Files.write(folder.resolve("pay.csv"), input), spellings)) {
+                assertDoesNotThrow(() -> Amount.parse(line.order().amount(), 2));
+            }
+        });
+    }
+}
