@@ -1,12 +1,12 @@
 package meridian.cli.cluster;
 
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ public record ClusterFile(
 
     private static void requireText(String field, @Nullable String text) {
         require(text != null, "'" + field + "' is missing");
-var _ = Path.of(text); // Most of these become paths, and this refuses what none can hold.
+        var _ = Path.of(text); // Most of these become paths, and this refuses what none can hold.
     }
 
     /// A node, or one bank's gateway.

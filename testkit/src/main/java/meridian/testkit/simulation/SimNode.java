@@ -152,6 +152,7 @@ public final class SimNode extends Host {
     public void corrupt(Adversary now) {
         note("turns " + now.getClass().getSimpleName());
         distrust();
+        now.steal(identitySigner());
         process().run(() -> requireNonNull(hijack).become(now));
     }
 
@@ -197,7 +198,11 @@ public final class SimNode extends Host {
         var started = new Replica(platform, config);
         replica = started;
         started.follower().listen(new Results());
-        if (adversary != null) seams.become(adversary.get());
+        if (adversary != null) {
+            Adversary hostile = adversary.get();
+            hostile.steal(config.identity());
+            seams.become(hostile);
+        }
         started.start();
         network.listen(seams.wrap(started));
     }

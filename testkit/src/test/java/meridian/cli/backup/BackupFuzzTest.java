@@ -1,14 +1,14 @@
 package meridian.cli.backup;
 
-import meridian.cli.CommandFailure;
-import meridian.testkit.fuzz.Fuzzer;
-import meridian.protocol.crypto.Hash;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import meridian.cli.CommandFailure;
+import meridian.protocol.crypto.Hash;
+import meridian.testkit.fuzz.Fuzzer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFuzzTest {
@@ -25,7 +25,8 @@ class BackupFuzzTest {
 
         Fuzzer.text(List.of(Files.readAllBytes(list)), CommandFailure.class, input -> {
             Files.write(list, input);
-            assertTrue(good.files().containsAll(Backup.open(good.folder(), Hash.ZERO).files()));
+            assertTrue(good.files()
+                    .containsAll(Backup.open(good.folder(), Hash.ZERO).files()));
         });
     }
 }

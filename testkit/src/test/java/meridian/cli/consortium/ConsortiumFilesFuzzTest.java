@@ -1,41 +1,42 @@
 package meridian.cli.consortium;
 
-import meridian.protocol.act.Act;
-import meridian.protocol.roster.Approval;
-import meridian.protocol.wire.Bytes;
-import meridian.protocol.act.Change;
-import meridian.protocol.message.ClientMessage;
-import meridian.cli.CommandFailure;
-import meridian.protocol.proof.EpochChain;
-import meridian.protocol.message.Finding;
-import meridian.testkit.fuzz.Fuzzer;
-import meridian.protocol.json.Json;
-import java.util.List;
-import meridian.protocol.wire.MalformedException;
-import meridian.protocol.proof.ProvenRoster;
-import meridian.testkit.fuzz.Samples;
-import meridian.protocol.crypto.Signer;
-import meridian.protocol.crypto.SigningDomain;
-import org.junit.jupiter.api.Test;
+import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.JsonNode;
-import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import meridian.cli.CommandFailure;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.json.Json;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
+import meridian.testkit.fuzz.Fuzzer;
+import meridian.testkit.fuzz.Samples;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The files that banks send each other, in which a changed copy may never ask for a signature on something else.
 class ConsortiumFilesFuzzTest {
     private static final SigningDomain DOMAIN = CONSORTIUM.domain();
-    private static final Signer GOVERNOR = CONSORTIUM.keyring().signerOf(CONSORTIUM.roster().bank(0).governanceKey());
+    private static final Signer GOVERNOR =
+            CONSORTIUM.keyring().signerOf(CONSORTIUM.roster().bank(0).governanceKey());
     private static final ClientMessage.Reply MEMBERS = Samples.replyWith(Finding.Members.class);
 
     private final RestartFiles restartFiles = new RestartFiles(DOMAIN.ledger());
@@ -45,12 +46,17 @@ class ConsortiumFilesFuzzTest {
 
     @Test
     void proposals() {
-        var proposal = new Proposal(7, 1_800_000_000_000L, new Change.AdmitBank(CONSORTIUM.genesis().founders().getFirst()));
+        var proposal = new Proposal(
+                7,
+                1_800_000_000_000L,
+                new Change.AdmitBank(CONSORTIUM.genesis().founders().getFirst()));
         var good = new ProposalFile(DOMAIN.ledger(), proposal, List.of(Approval.of(proposal, "B01", GOVERNOR, DOMAIN)));
 
         fuzz(Json.parse(good.toJson()), "proposal", input -> {
             ProposalFile read = ProposalFile.read(saved(input), DOMAIN);
-            assertEquals(Json.parse(input).get("change").asString(), read.proposal().change().describe());
+            assertEquals(
+                    Json.parse(input).get("change").asString(),
+                    read.proposal().change().describe());
         });
     }
 
@@ -60,21 +66,31 @@ class ConsortiumFilesFuzzTest {
 
         fuzz(restartFiles.toJson(good), "report", input -> {
             Report.Signed read = restartFiles.readReport(saved(input));
-            unlessRefused(() -> assertArrayEquals(good.report().encoded(), read.verified(CONSORTIUM.roster(), DOMAIN).encoded()));
+            unlessRefused(() -> assertArrayEquals(
+                    good.report().encoded(),
+                    read.verified(CONSORTIUM.roster(), DOMAIN).encoded()));
         });
     }
 
     @Test
     void restartPlans() {
         var found = (Finding.Members) MEMBERS.finding();
-        var banks = new ProvenRoster(found.roster(), found.records(), found.summary(), MEMBERS.anchor().certificate());
-        var order = new Restart.Order(List.of(CONSORTIUM.chain().commitAt(CONSORTIUM.committee().firstHeight() - 1)));
+        var banks = new ProvenRoster(
+                found.roster(),
+                found.records(),
+                found.summary(),
+                MEMBERS.anchor().certificate());
+        var order = new Restart.Order(
+                List.of(CONSORTIUM.chain().commitAt(CONSORTIUM.committee().firstHeight() - 1)));
         var plan = new Plan(MEMBERS.handovers(), banks, List.of(report()), order);
         var good = new RestartFiles.PlanFile(plan, List.of(Approval.of(order, "B01", GOVERNOR, DOMAIN)));
 
         fuzz(restartFiles.toJson(good), "plan", input -> {
             Plan read = restartFiles.readPlan(saved(input)).plan();
-            assertThrows(MalformedException.class, () -> read.check(EpochChain.of(CONSORTIUM.genesis(), DOMAIN.scheme())), "one report is too few");
+            assertThrows(
+                    MalformedException.class,
+                    () -> read.check(EpochChain.of(CONSORTIUM.genesis(), DOMAIN.scheme())),
+                    "one report is too few");
         });
     }
 
@@ -82,7 +98,10 @@ class ConsortiumFilesFuzzTest {
     private static void fuzz(JsonNode file, String hexField, Fuzzer.Parser parser) {
         Fuzzer.text(List.of(Json.toBytes(file)), CommandFailure.class, parser);
         var copy = (ObjectNode) file.deepCopy();
-        Fuzzer.binary(List.of(Json.hex(file, hexField)), CommandFailure.class, input -> parser.parse(Json.toBytes(copy.put(hexField, new Bytes(input).toString()))));
+        Fuzzer.binary(
+                List.of(Json.hex(file, hexField)),
+                CommandFailure.class,
+                input -> parser.parse(Json.toBytes(copy.put(hexField, new Bytes(input).toString()))));
     }
 
     private static void unlessRefused(Runnable check) {
@@ -95,7 +114,12 @@ class ConsortiumFilesFuzzTest {
 
     private static Report.Signed report() {
         var offer = new Act.Restart.Seat("core-1", GOVERNOR.key());
-        var report = new Report("B01", 5, MEMBERS.anchor().certificate(), List.of(CONSORTIUM.chain().blockAt(CONSORTIUM.height())), List.of(offer));
+        var report = new Report(
+                "B01",
+                5,
+                MEMBERS.anchor().certificate(),
+                List.of(CONSORTIUM.chain().blockAt(CONSORTIUM.height())),
+                List.of(offer));
         return new Report.Signed(report, DOMAIN.sign(GOVERNOR, report));
     }
 

@@ -1,15 +1,15 @@
 package meridian.cli.payment;
 
-import meridian.protocol.operation.Amount;
-import meridian.testkit.fuzz.Fuzzer;
-import meridian.protocol.wire.MalformedException;
-import meridian.cli.csv.Spellings;
-import org.junit.jupiter.api.Test;
+import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.cli.csv.Spellings;
+import meridian.protocol.operation.Amount;
+import meridian.protocol.wire.MalformedException;
+import meridian.testkit.fuzz.Fuzzer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TransferCsvFuzzTest {

@@ -14,18 +14,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.Message;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
+import meridian.replica.follower.FollowerListener;
+import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.storage.StoredBlock;
 import meridian.testkit.adversary.Boaster;
 import meridian.testkit.adversary.Trickler;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.network.Envelope;
 import org.junit.jupiter.api.Test;
 
 class RelayTest {
@@ -142,6 +147,14 @@ class RelayTest {
         Consortium consortium = busy(plan(7));
         SimNode member = consortium.voters().getLast();
         var fetched = watch(consortium, Blocks.class, envelope -> envelope.isTo(member));
+        var executed = new ArrayList<Long>();
+        member.replica().follower().listen(new FollowerListener() {
+            @Override
+            public void executed(ExecutedBlock block) {
+                executed.add(block.commit().height());
+            }
+        });
+        var votes = watch(consortium, Voted.class, envelope -> envelope.isFrom(member));
         for (int round = 0; round < 20; round++) {
             var late = consortium.network().hold(sent -> sent.isTo(member) && isOrdering(sent.message()));
             consortium.runFor(ofMillis(150 + 40L * round));
@@ -150,7 +163,14 @@ class RelayTest {
         }
 
         awaitCurrent(consortium, ofSeconds(2), List.of(member));
-        assertFalse(fetched.isEmpty());
+        assertEquals(
+                LongStream.rangeClosed(executed.getFirst(), member.height())
+                        .boxed()
+                        .toList(),
+                executed);
+        assertTrue(
+                fetched.stream().anyMatch(blocks -> votes.stream().anyMatch(vote -> isForOneOf(vote, blocks))),
+                "no height came both ways");
         assertEquals(1, Stories.held(member).size());
     }
 
@@ -205,5 +225,12 @@ class RelayTest {
 
     private static String sourceOf(SimNode node) {
         return String.valueOf(node.replica().catchup().status().source());
+    }
+
+    private static boolean isForOneOf(Envelope vote, Envelope fetched) {
+        var blocks = (Blocks) fetched.message();
+        long offset =
+                vote.message() instanceof Voted(var signed) ? signed.statement().height() - blocks.first() : -1;
+        return offset >= 0 && offset < blocks.records().size();
     }
 }

@@ -16,6 +16,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Chunk;
 import meridian.protocol.message.FollowMessage.Manifest;
@@ -123,6 +124,39 @@ class StateTransferTest {
                 .map(sent -> ((Manifest) sent.message()).height())
                 .toList();
         assertEquals(heights.stream().distinct().toList(), heights);
+    }
+
+    /// The block log is synced late, so it may report its few old blocks after a newer state has been loaded.
+    @Test
+    void aMemberThatStoresOldBlocksJustBeforeItLoadsALaterEpochsStateTakesItsSeat() {
+        Consortium consortium = busy(plan(19).cores(7));
+        SimNode member = consortium.voters().getLast();
+        member.kill();
+        advance(consortium, 200);
+        consortium.voters().getFirst().wipe();
+        consortium.voters().getFirst().start();
+        long epoch = consortium.awaitNextCommittee().epoch();
+        advance(consortium, 300);
+
+        var chunks = watch(consortium, Chunk.class, sent -> sent.isTo(member));
+        var state = consortium.network().hold(sent -> sent.isTo(member) && sent.carries(Chunk.class));
+        var oldBlocks = consortium.network().hold(sent -> sent.isTo(member) && sent.carries(Blocks.class));
+        var clearance = consortium.network().drop(sent -> sent.isTo(member) && sent.carries(RestartAnswer.class));
+        member.start();
+        consortium.await("a transfer to begin", () -> !chunks.isEmpty());
+        long left = member.height();
+        oldBlocks.end();
+        withholdBlocks(consortium, member);
+        consortium.await("some old blocks", () -> member.height() > left);
+        state.end();
+        consortium.network().drop(sent -> sent.isTo(member) && sent.carries(Manifest.class));
+        consortium.runFor(ofMillis(500));
+        clearance.end();
+
+        consortium.within(ofSeconds(2)).await("its seat", () -> {
+            var term = member.replica().orderingReport().term();
+            return term != null && term.epoch() == epoch;
+        });
     }
 
     @Test

@@ -1,11 +1,9 @@
 package meridian.testkit.fuzz;
 
-import meridian.replica.ledger.StateAssembler;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,6 +27,7 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.ledger.StateAssembler;
 import meridian.replica.membership.MembershipState;
 import meridian.replica.storage.StoredBlock;
 import meridian.testkit.simulation.machine.Dice;
@@ -127,22 +126,25 @@ class BinaryFuzzTest {
     }
 
     /// A chunk is parsed while it is hashed, so before anything vouches for it.
-@Test
-void chunksOfAState() {
-var head = Samples.messages(FollowMessage.Manifest.class).getLast();
-Manifest manifest = Reader.decode(head.content().array(), in -> Manifest.read(in, CONSORTIUM.domain()));
-var chunks = Samples.messages(FollowMessage.Chunk.class).stream().filter(chunk -> chunk.height() == head.height()).toList();
-assertFalse(chunks.isEmpty());
-for (var chunk : chunks) {
-byte[] good = chunk.content().array();
-Fuzzer.binary(List.of(good), MalformedException.class, input -> {
-MalformedException.require(new StateAssembler(manifest).accept(chunk.index(), input), "wrong chunk");
-assertArrayEquals(good, input);
-});
-}
-}
+    @Test
+    void chunksOfAState() {
+        var head = Samples.messages(FollowMessage.Manifest.class).getLast();
+        Manifest manifest = Reader.decode(head.content().array(), in -> Manifest.read(in, CONSORTIUM.domain()));
+        var chunks = Samples.messages(FollowMessage.Chunk.class).stream()
+                .filter(chunk -> chunk.height() == head.height())
+                .toList();
+        assertFalse(chunks.isEmpty());
+        for (var chunk : chunks) {
+            byte[] good = chunk.content().array();
+            Fuzzer.binary(List.of(good), MalformedException.class, input -> {
+                MalformedException.require(new StateAssembler(manifest).accept(chunk.index(), input), "wrong chunk");
+                assertArrayEquals(good, input);
+            });
+        }
+    }
 
-@Test void membershipStates() {
+    @Test
+    void membershipStates() {
         roundTrips(
                 List.of(CONSORTIUM.chain().membership().encoded()),
                 in -> MembershipState.read(in, CONSORTIUM.domain()));

@@ -1,6 +1,5 @@
 package meridian.testkit.fuzz;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Mutations;
 
@@ -20,7 +20,7 @@ import meridian.testkit.simulation.search.Mutations;
 ///
 /// The test of a parser that is private to its package stands in that package.
 public final class Fuzzer {
-public interface Parser {
+    public interface Parser {
         void parse(byte[] input) throws Exception;
     }
 
@@ -76,10 +76,10 @@ public interface Parser {
     }
 
     public static List<byte[]> bytes(String... texts) {
-return Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList();
-}
+        return Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList();
+    }
 
-static void run(
+    static void run(
             List<byte[]> samples,
             BiFunction<byte[], Dice, byte[]> change,
             Class<? extends Exception> refusal,

@@ -1,24 +1,24 @@
 package meridian.testkit.fuzz;
 
-import meridian.transport.process.SecretFiles;
-import java.util.List;
-import meridian.protocol.crypto.SignatureScheme;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import meridian.cli.CommandFailure;
-import meridian.protocol.wire.MalformedException;
-import meridian.cli.layout.Opening;
-import meridian.replica.ledger.OpeningBalances;
-import meridian.cli.csv.Spellings;
-import meridian.transport.process.StartupException;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
-import meridian.transport.process.KeyFile;
+import meridian.cli.csv.Spellings;
+import meridian.cli.layout.Opening;
+import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.ledger.OpeningBalances;
 import meridian.transport.http.Token;
+import meridian.transport.process.KeyFile;
+import meridian.transport.process.SecretFiles;
+import meridian.transport.process.StartupException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Files that an operator edits or copies by hand. A mistake in one gets a named refusal, never a stack trace.
@@ -29,10 +29,14 @@ class OperatorFilesFuzzTest {
     @Test
     void openingBalances() {
         var spellings = Spellings.of(CONSORTIUM.genesis());
-        var samples = Fuzzer.bytes("account,balance\nB01-1,10.00\nB02-1,0\n", "\uFEFFAccount;Balance;Currency\r\nB01-7;1.250,00;EUR\r\n");
+        var samples = Fuzzer.bytes(
+                "account,balance\nB01-1,10.00\nB02-1,0\n", "\uFEFFAccount;Balance;Currency\r\nB01-7;1.250,00;EUR\r\n");
         Fuzzer.text(samples, MalformedException.class, input -> {
-            var balances = Opening.read(Files.write(folder.resolve("opening.csv"), input), spellings).balances();
-            assertEquals(balances.state(), OpeningBalances.fromBytes(balances.toBytes()).state());
+            var balances = Opening.read(Files.write(folder.resolve("opening.csv"), input), spellings)
+                    .balances();
+            assertEquals(
+                    balances.state(),
+                    OpeningBalances.fromBytes(balances.toBytes()).state());
         });
     }
 
@@ -57,13 +61,19 @@ class OperatorFilesFuzzTest {
     void keys() throws Exception {
         Path file = folder.resolve("key");
         KeyFile.write(file, new byte[SignatureScheme.SEED_BYTES]);
-        Fuzzer.text(List.of(Files.readAllBytes(file)), StartupException.class, input -> KeyFile.read(Files.write(file, input)));
+        Fuzzer.text(
+                List.of(Files.readAllBytes(file)),
+                StartupException.class,
+                input -> KeyFile.read(Files.write(file, input)));
     }
 
     @Test
     void tokens() {
         Path file = folder.resolve("token");
         SecretFiles.create(file, "");
-        Fuzzer.text(Fuzzer.bytes("0123456789abcdef0123\n"), StartupException.class, input -> Token.read(Files.write(file, input)));
+        Fuzzer.text(
+                Fuzzer.bytes("0123456789abcdef0123\n"),
+                StartupException.class,
+                input -> Token.read(Files.write(file, input)));
     }
 }

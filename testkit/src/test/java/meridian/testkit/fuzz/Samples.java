@@ -1,14 +1,14 @@
 package meridian.testkit.fuzz;
 
-import meridian.protocol.message.Finding;
-import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
 import meridian.protocol.message.Message;
 import meridian.protocol.roster.Role;
 import meridian.testkit.adversary.Equivocator;
@@ -27,13 +27,12 @@ public final class Samples {
 
     private Samples() {}
 
-    
+    public static ClientMessage.Reply replyWith(Class<? extends Finding> type) {
+        return (ClientMessage.Reply)
+                requireNonNull(MESSAGES.get(type.getName())).getLast();
+    }
 
-public static ClientMessage.Reply replyWith(Class<? extends Finding> type) {
-return (ClientMessage.Reply) requireNonNull(MESSAGES.get(type.getName())).getLast();
-}
-
-static <M extends Message> List<M> messages(Class<M> type) {
+    static <M extends Message> List<M> messages(Class<M> type) {
         return MESSAGES.values().stream()
                 .flatMap(List::stream)
                 .filter(type::isInstance)

@@ -1,8 +1,8 @@
 package meridian.testkit.fuzz;
 
-import static meridian.testkit.fuzz.Fuzzer.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static meridian.testkit.fuzz.Fuzzer.bytes;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.csv.CsvInput;
@@ -184,6 +183,4 @@ class TextFuzzTest {
                 MalformedException.class,
                 input -> assertEquals(truth, verify.apply(Json.parse(input))));
     }
-
-    
 }

@@ -27,6 +27,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.network.Weather;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -217,5 +218,22 @@ class LivenessTest {
         long before = consortium.network().messages();
         consortium.runFor(span);
         return consortium.network().messages() - before;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void whatFullQueuesDropIsFetchedOrSentAgain(int queue) {
+        var consortium =
+                Simulation.withSeed(20 + queue).standbys(1).watchers(1).sites(2).start();
+        var traffic = consortium.startTraffic(30);
+        consortium.network().setWeather(Weather.CALM.withQueue(queue));
+        consortium.runFor(ofSeconds(5));
+        consortium.network().setWeather(Weather.CALM);
+        traffic.stop();
+
+        var deadline = consortium.within(ofSeconds(10));
+        deadline.awaitAnswers(traffic.pending());
+        consortium.nodes().forEach(deadline::awaitCaughtUp);
+        consortium.requireEveryBlockHeld();
     }
 }

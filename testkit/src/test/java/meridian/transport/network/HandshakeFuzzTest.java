@@ -1,15 +1,5 @@
 package meridian.transport.network;
 
-import meridian.protocol.crypto.Ed25519;
-import meridian.testkit.fuzz.Fuzzer;
-import meridian.protocol.crypto.Hash;
-import meridian.protocol.message.Lane;
-import java.util.List;
-import meridian.protocol.wire.MalformedException;
-import meridian.protocol.committee.Peer;
-import meridian.protocol.crypto.SignatureScheme;
-import meridian.protocol.crypto.Signer;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -18,14 +8,27 @@ import java.security.KeyPairGenerator;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.message.Lane;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
+import meridian.testkit.fuzz.Fuzzer;
+import org.junit.jupiter.api.Test;
 
 /// What a stranger can send before it has shown who it is.
 class HandshakeFuzzTest {
     @Test
     void preambles() {
-        Fuzzer.binary(List.of(new Preamble(Lane.values()[1], true).encoded()), MalformedException.class,
-                input -> assertArrayEquals(input, Reader.decode(input, Preamble::read).encoded()));
+        Fuzzer.binary(
+                List.of(new Preamble(Lane.values()[1], true).encoded()),
+                MalformedException.class,
+                input -> assertArrayEquals(
+                        input, Reader.decode(input, Preamble::read).encoded()));
     }
 
     @Test

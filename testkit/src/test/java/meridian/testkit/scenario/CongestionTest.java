@@ -1,0 +1,178 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.ConsensusMessage.Committed;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.Message;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.vote.Vote;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Censor;
+import meridian.testkit.adversary.Hands;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.RogueGateway;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Traffic;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/// One bank keeps the leader's whole window in flight, which excuses much but not everything. COMMITs travel slowly
+/// here, so that a modest rate fills the window.
+class CongestionTest {
+    private static final Duration COMMIT_DELAY = ofMillis(250);
+    private static final int BATCH_TRANSFERS = 1000;
+    private static final int WAITING_BATCHES = 24;
+    private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
+
+    private final Consortium consortium =
+            Simulation.withSeed(1).sites(4).banks(3).start();
+    private final SimNode leader = consortium.leader();
+    private final RogueGateway giant = consortium.turnRogue(consortium.bank(2));
+    private ChainHead head = consortium.chain().headOf(giant.bank());
+
+    @Test
+    void anHonestLeaderIsKeptAndStillServesASmallBankAtOnce() {
+        congest();
+        Duration from = consortium.now();
+        Traffic traffic = consortium.startTraffic(20);
+        consortium.runFor(ofSeconds(2));
+
+        assertEquals(1, consortium.view());
+        Duration longest = traffic.waitAt(1, consortium.bank(0), from, from.plusSeconds(1));
+        assertTrue(longest.compareTo(COMMIT_DELAY) < 0, longest::toString);
+    }
+
+    @Test
+    void aCensorCannotHideBehindTheBacklog() {
+        congest();
+        leader.corrupt(new Censor(0));
+        consortium.runFor(ofMillis(150));
+        consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
+
+        consortium.within(ofMillis(500)).await("another leader", () -> consortium.view() > 1);
+    }
+
+    @Test
+    void aBankThatSendsOnlyToTheLeaderEndsUpRelayed() {
+        congest();
+        int slyBank = consortium.bank(1).index();
+        consortium
+                .network()
+                .drop(envelope -> envelope.message() instanceof ClientMessage.Submit(var batch)
+                        && batch.bank() == slyBank
+                        && !envelope.isTo(leader));
+        var proposed = new HashSet<Hash>();
+        var relayedAhead = new ArrayList<Batch>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Proposal proposal)
+                proposed.addAll(proposal.header().batches());
+            if (message instanceof RelayedBatch(var batch)
+                    && batch.bank() == slyBank
+                    && !proposed.contains(batch.hash())) relayedAhead.add(batch);
+        });
+        consortium.startTraffic(20);
+
+        consortium
+                .within(ofSeconds(3))
+                .await("a batch that is relayed before it is proposed", () -> !relayedAhead.isEmpty());
+        assertEquals(1, consortium.view());
+    }
+
+    @Test
+    void aLeaderThatPadsItsBlocksWithOldBatchesIsLeft() {
+        var padder = new Padder();
+        leader.corrupt(padder);
+        consortium.runFor(ofSeconds(2));
+        assertEquals(1, consortium.view());
+
+        padder.padding = Stream.generate(this::nextBatch).limit(4).toList();
+        consortium.within(ofMillis(300)).await("another leader", () -> consortium.view() > 1);
+    }
+
+    private void congest() {
+        consortium.network().delay(envelope -> envelope.carries(Committed.class), COMMIT_DELAY);
+        consortium.runFor(ofMillis(100));
+        keepSending();
+        consortium.runFor(ofMillis(500));
+    }
+
+    private void keepSending() {
+        long ordered = consortium.chain().headOf(giant.bank()).sequence();
+        while (head.sequence() < ordered + WAITING_BATCHES) giant.submit(nextBatch(), consortium.members());
+        consortium.after(ofMillis(20), this::keepSending);
+    }
+
+    /// Its transfers are large, and cheap to decline.
+    private Batch nextBatch() {
+        var account = new AccountId(giant.bank(), 1);
+        var transfer = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, LONG_REFERENCE, false);
+        Batch batch = giant.sign(head, Collections.nCopies(BATCH_TRANSFERS, transfer));
+        head = requireNonNull(head.after(batch));
+        return batch;
+    }
+
+    /// Carries on from its first proposal by hand, with the same batches in every block.
+    private static final class Padder implements Adversary {
+        private static final Duration INTERVAL = ofMillis(100);
+
+        List<Batch> padding = List.of();
+        private @Nullable Proposal last;
+
+        @Override
+        public void outgoing(Peer to, Message message, Hands hands) {
+            if (message instanceof Proposal first && last == null) {
+                last = first;
+                tellMembers(first, hands);
+                hands.every(INTERVAL, () -> proposeNext(hands));
+            }
+            if (message instanceof Heartbeat heartbeat && !heartbeat.suspects()) hands.send(to, message);
+        }
+
+        private void proposeNext(Hands hands) {
+            Proposal before = requireNonNull(last);
+            BlockHeader parent = before.header();
+            Block block = Block.of(
+                    1,
+                    1,
+                    parent.height() + 1,
+                    parent.hash(),
+                    parent.timeMillis() + INTERVAL.toMillis(),
+                    padding,
+                    List.of());
+            var signed = hands.sign(before.signed(), Vote.on(Vote.Kind.PROPOSE, block));
+            last = new Proposal(block.header(), signed.seat(), signed.signature(), null);
+            tellMembers(last, hands);
+            padding.forEach(batch -> tellMembers(new RelayedBatch(batch), hands));
+        }
+
+        private static void tellMembers(Message message, Hands hands) {
+            for (var member : hands.roster().committee().members()) {
+                if (!member.name().equals(hands.name())) hands.send(new Peer.Node(member.name()), message);
+            }
+        }
+    }
+}
