@@ -40,5 +40,4 @@ of them as slow.
 Seed 9 reported a cheat that was proved only after 62.7 s. The drill `skip` shows its denial to one member, and that
 happened to be the member that was drilled to conceal evidence. It held the proof after 1.4 s, and a watcher had it
 0.5 s after the concealing ended. No protocol can expose a signature that only an accomplice has seen, so the episode was
-wrong. With that offence the concealer is now a node outside the committee, so a skip beside a concealing member is no longer
-run even where its witness is honest.
+wrong. The run now uses `whisper-skip`, which names its one witness, and picks an honest member for that.

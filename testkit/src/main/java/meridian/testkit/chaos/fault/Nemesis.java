@@ -206,11 +206,16 @@ public final class Nemesis {
         }
         Entry cheat = members.getFirst();
         String help = f > 1 ? oneOf("conceal", "accuse") : "";
+        // Nobody can prove what only an accomplice has seen, so the one witness is an honest member.
+        String witness = " " + members.getLast();
         String offence = oneOf(
-                "equivocate", "whisper " + members.getLast(), "whisper-gateway " + bank(), "false-commit", "skip");
-        // A skip is shown to one member, which we cannot choose. Nobody can prove what only an accomplice has seen.
-        boolean mayBeOnlyWitness = offence.equals("skip") && help.equals("conceal");
-        if (!help.isEmpty()) levers.drill(mayBeOnlyWitness ? followers.getFirst() : members.get(1), help);
+                "equivocate",
+                "whisper" + witness,
+                "whisper-gateway " + bank(),
+                "false-commit",
+                "whisper-skip" + witness,
+                "smokescreen" + witness);
+        if (!help.isEmpty()) levers.drill(members.get(1), help);
         recorder.add(at -> new Event.Cheat(at, cheat.name()));
         levers.drill(cheat, offence);
         lookout.awaitCaught(cheat);
