@@ -59,8 +59,23 @@ watcher, and `meridian audit` named the same height and signers.
 The machine was shared and badly overloaded throughout. Proofs came within 2.6 s even so, also on watchers half a minute
 behind, which is what the separate lane is for. The audit lane's lag was not shown to stay within 2 s.
 
-## Left open
+## A flood as a hiding place
 
-A member can hide a conflict of its own behind a flood of valid votes for invented views, by using up its quota. Lifting
-the quota would let one liar flood every node through the honest ones. A flood is visible to its receivers, so it could
-become a ground for complaint.
+At first every stray came out of a quota of 32 a second for its signer. A member could use that up with valid votes for
+invented views, and then lie. Worse, a sender had 28 places at each height, so it could fill those and have its *true*
+vote dropped by the lane while the ordering code counted it. Neither had been measured; both were plain from the code.
+
+| Option | Why not |
+|---|---|
+| No quota | One liar's 2,000 votes a second would reach every node through the honest ones |
+| Make the flood an offence | No pair of such votes is one that an honest member could not sign |
+| Make it a ground for complaint | A flood aimed at two members gathers no quorum, and the bank would not be barred |
+| Exempt the few positions that decide a height | Chosen |
+
+Finding the one clash between two floods shown to two parties means sending one of them, so something must stay hidden.
+What matters is that it cannot affect the ledger. A height is decided in one view, where a member signs at most four
+statements, and a second at any of those positions convicts it. So they need no quota: to keep even that stream going, a
+liar has to give up its true votes, and is replaced as silent.
+
+The same change bounded memory. Each peer could have 8 MB queued, and 28 statements waiting at each of 15,000 kept
+heights. Now members have 2 MB each, and everyone else shares a pool.

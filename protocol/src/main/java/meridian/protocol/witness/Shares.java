@@ -36,13 +36,15 @@ final class Shares {
 
     /// Returns whether there was room. The peer is charged either way.
     boolean take(Peer peer, long bytes) {
-        long taken = takenBy.computeIfAbsent(peer, _ -> new AtomicLong()).addAndGet(bytes);
+        // A bank can open any number of sessions, one after another, so they are charged together.
+        Peer payer = peer instanceof Peer.Gateway gateway ? new Peer.Gateway(gateway.bank(), 0) : peer;
+        long taken = takenBy.computeIfAbsent(payer, _ -> new AtomicLong()).addAndGet(bytes);
         if (taken <= ASSURED_BYTES) return true;
         return taken <= FULL_BYTES && (isMember.test(peer) || pooled.addAndGet(bytes) <= POOL_BYTES);
     }
 
     void clear() {
-        takenBy.values().forEach(taken -> taken.set(0));
+        takenBy.clear();
         pooled.set(0);
     }
 }
