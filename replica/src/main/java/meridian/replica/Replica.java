@@ -147,13 +147,13 @@ public final class Replica implements Part {
     private final class ToMembershipAndAudit implements FollowerListener {
         @Override
         public void restored(Restored state) {
-            membership.executed(state.commit(), state.membership());
+            membership.executed(state.commit(), state.membership(), 0);
             accountability.restored(state.commit(), state.roster(), state.epochs());
         }
 
         @Override
         public void executed(ExecutedBlock block) {
-            membership.executed(block.commit(), block.membership());
+            membership.executed(block.commit(), block.membership(), block.block().sizeBytes());
             accountability.executed(block);
         }
 

@@ -91,6 +91,15 @@ public final class Batch implements Writable {
                 new BatchHeader(bank, key, sequence, predecessor, count, root), Signature.read(in), operations);
     }
 
+    /// Passes over a batch without copying or hashing it, and returns its bank.
+    public static int skip(Reader in) {
+        int bank = in.u16();
+        in.skip(PublicKey.BYTES + Long.BYTES + Hash.BYTES);
+        boolean isOpening = in.count(Limits.BATCH_OPERATIONS) == 0;
+        in.skip((isOpening ? Hash.BYTES : in.count(Limits.BATCH_BYTES)) + Signature.BYTES);
+        return bank;
+    }
+
     @Override
     public void write(Writer out) {
         out.u16(bank())

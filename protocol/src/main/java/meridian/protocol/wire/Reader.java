@@ -74,6 +74,10 @@ public final class Reader {
         return constants[position];
     }
 
+    public void skip(int length) {
+        holding(length).position(buffer.position() + length);
+    }
+
     public byte[] raw(int length) {
         var source = holding(length);
         var bytes = new byte[length];

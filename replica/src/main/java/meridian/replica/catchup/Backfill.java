@@ -1,5 +1,6 @@
 package meridian.replica.catchup;
 
+import meridian.replica.follower.Divergence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -70,6 +71,11 @@ final class Backfill {
             int bytes = message.sizeBytes();
             pageHeights = bytes / blocks.size() < 4096 ? PAGE_HEIGHTS_WHEN_IDLE : PAGE_HEIGHTS;
             store.loop().post(() -> {
+                // Both sides are certified, so more than f members have lied, and a state transfer has hidden the fork.
+                if (!store.fitsBetweenNeighbours(blocks)) {
+                    context.follower().diverge(new Divergence(message.first(), message.anchor().certificate(), null));
+                    return;
+                }
                 store.backfill(blocks);
                 loop.after(Pacer.nanosFor(bytes, context.settings().backfillBytesPerSecond()), this::resume);
             });

@@ -129,6 +129,11 @@ public final class Follower implements Part {
         execute(() -> pipeline.reads().add(new FreezeRead(minHeight, taker), timeout));
     }
 
+    /// Raises the alarm and stops the pipeline for good.
+    public void diverge(Divergence divergence) {
+        execute(() -> pipeline.diverge(divergence));
+    }
+
     /// Runs a short task against the block log, on its loop.
     public void withBlocks(Consumer<BlockStore> task) {
         blocks.loop().post(() -> task.accept(blocks));

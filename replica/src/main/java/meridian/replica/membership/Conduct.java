@@ -81,9 +81,13 @@ final class Conduct {
         return own.leadNanos(signedHeight, nowNanos);
     }
 
-    /// Counts a stretch of time in which the ledger ran and the member was this far behind.
-    void charge(long elapsedNanos, long lagNanos, Parameters parameters) {
+    /// Counts a stretch of time in which the ledger ran. Any message wipes it out.
+    void chargeSilence(long elapsedNanos) {
         silentNanos += elapsedNanos;
+    }
+
+    /// Counts a stretch of time in which the ledger ran and the member was this far behind.
+    void chargeLag(long elapsedNanos, long lagNanos, Parameters parameters) {
         long absence = lagNanos >= ABSENT_LAG_NANOS ? elapsedNanos : -RECOVERY_RATE * elapsedNanos;
         absentNanos = Math.clamp(absentNanos + absence, 0, ceiling(parameters, Parameter.ABSENCE_MILLIS));
         boolean late = excusedNanos == 0 && lagNanos > nanos(parameters, Parameter.LATENESS_MILLIS);

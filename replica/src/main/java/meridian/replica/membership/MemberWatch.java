@@ -21,6 +21,10 @@ import meridian.protocol.vote.Commit;
 final class MemberWatch {
     private static final long RUNNING_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /// A leader makes blocks this large only while the quorum is near its limit. The members outside the quickest
+    /// quorum then trail it through no fault of theirs, and a standby on a like machine would do no better.
+    private static final int BURST_BLOCK_BYTES = 128 << 10;
+
     private final SigningDomain domain;
     private final String self;
     private final long maxStepNanos;
@@ -60,8 +64,8 @@ final class MemberWatch {
     }
 
     /// May be called from any thread.
-    void executed(Commit commit, long nowNanos) {
-        if (!others.isEmpty()) own.add(commit, nowNanos);
+    void executed(Commit commit, int blockBytes, long nowNanos) {
+        if (!others.isEmpty()) own.add(commit, blockBytes, nowNanos);
     }
 
     /// Takes in what has arrived, and returns the complaints that this member holds now.
@@ -72,8 +76,11 @@ final class MemberWatch {
         own.takeIn();
         others.values().forEach(conduct -> conduct.review(own, domain));
         if (isKeepingUp(roster.committee(), nowNanos)) {
-            others.values()
-                    .forEach(conduct -> conduct.charge(elapsedNanos, conduct.lagNanos(own, nowNanos), parameters));
+            boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
+            for (Conduct conduct : others.values()) {
+                conduct.chargeSilence(elapsedNanos);
+                if (!isBurst) conduct.chargeLag(elapsedNanos, conduct.lagNanos(own, nowNanos), parameters);
+            }
         }
         lagMillis = lagsOfSigners(nowNanos);
         own.forgetBefore(

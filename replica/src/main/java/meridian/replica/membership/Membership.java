@@ -102,13 +102,13 @@ public final class Membership implements Part {
     }
 
     /// Call from one thread, after each block and after loading a state.
-    public void executed(Commit commit, MembershipState state) {
+    public void executed(Commit commit, MembershipState state, int blockBytes) {
         Current before = current;
         current = new Current(state, new Moment(commit.height(), commit.timeMillis()));
         Committee committee = state.roster().committee();
         if (before == null || before.roster().committee().epoch() != committee.epoch())
             loop.post(() -> enter(committee, commit.height()));
-        watch.executed(commit, loop.nanoTime());
+        watch.executed(commit, blockBytes, loop.nanoTime());
         if (before != null && !before.state().hash().equals(state.hash()))
             logActsAbove(before.executed().height(), state);
     }

@@ -9,17 +9,24 @@ import org.jspecify.annotations.Nullable;
 /// This node's latest results and when it reached each: the yardstick for the other members.
 final class OwnResults {
     private static final int MAX_RESULTS = 16_384;
+    private static final int BLOCKS_AVERAGED = 16;
 
     private record Reached(Commit commit, long nanos) {}
 
     private final NavigableMap<Long, Reached> byHeight = new TreeMap<>();
 
     private final ArrayDeque<Reached> arriving = new ArrayDeque<>();
+ private int usualBlockBytes;
 
     /// May be called from any thread. The result counts from the next [#takeIn].
-    synchronized void add(Commit commit, long nowNanos) {
+    synchronized void add(Commit commit, int blockBytes, long nowNanos) {
+ usualBlockBytes += (blockBytes - usualBlockBytes) / BLOCKS_AVERAGED;
         if (arriving.size() == MAX_RESULTS) arriving.removeFirst();
         arriving.add(new Reached(commit, nowNanos));
+    }
+
+    synchronized int usualBlockBytes() {
+        return usualBlockBytes;
     }
 
     synchronized void takeIn() {

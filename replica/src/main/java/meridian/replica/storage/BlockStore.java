@@ -1,5 +1,6 @@
 package meridian.replica.storage;
 
+import meridian.protocol.proof.BlockResults;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -114,6 +115,22 @@ public final class BlockStore {
         else scheduleSync();
         publish();
         appendListeners.forEach(Runnable::run);
+    }
+
+    /// Whether these consecutive blocks are of one history with the held blocks just below and above them.
+    public boolean fitsBetweenNeighbours(List<StoredBlock> blocks) {
+        BlockResults first = blocks.getFirst().results();
+        BlockResults last = blocks.getLast().results();
+        return resultsAt(first.height() - 1).filter(below -> !leadsTo(below, first)).isEmpty()
+                && resultsAt(last.height() + 1).filter(above -> !leadsTo(last, above)).isEmpty();
+    }
+
+    private Optional<BlockResults> resultsAt(long height) {
+        return Optional.ofNullable(log().read(height)).map(StoredBlock::resultsIn);
+    }
+
+    private static boolean leadsTo(BlockResults earlier, BlockResults next) {
+        return earlier.history().with(earlier.commit()).equals(next.history());
     }
 
     /// Stores old blocks that were missing, durably.

@@ -119,21 +119,9 @@ public record StoredBlock(
         var batches = new TreeMap<Integer, Batch>();
         for (int position = 0, count = in.u32(); position < count; position++) {
             var start = ByteBuffer.wrap(record, record.length - in.remaining(), in.remaining());
-            if (skipBatch(in) == bank) batches.put(position, Batch.read(new Reader(start)));
+            if (Batch.skip(in) == bank) batches.put(position, Batch.read(new Reader(start)));
         }
         return batches;
-    }
-
-    /// Mirrors [Batch#read], and returns the batch's bank.
-    private static int skipBatch(Reader in) {
-        int bank = in.u16();
-        PublicKey.read(in);
-        in.u64();
-        Hash.read(in);
-        if (in.u32() == 0) Hash.read(in);
-        else in.bytes(Limits.BATCH_BYTES);
-        Signature.read(in);
-        return bank;
     }
 
     private static Reader atCertificate(byte[] record) {

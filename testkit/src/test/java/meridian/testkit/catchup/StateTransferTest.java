@@ -217,6 +217,25 @@ class StateTransferTest {
         return node.replica().follower().snapshots().offers().getLast().height();
     }
 
+    /// The same founders with other traffic stand for a fork by more than f members.
+    @Test
+    void aTransferAcrossAForkRaisesTheAlarmOnceTheSkippedBlocksArrive() {
+        Consortium branch = plan(21).standbys(3).start();
+        branch.startTraffic(40);
+        advance(branch, 30);
+        Consortium consortium = busy(plan(21).standbys(3));
+        SimNode misled = emptied(consortium, "standby-3");
+        misled.distrust();
+        misled.restore(branch.node("standby-3").disk().copy());
+        Interference noBlocks = withholdBlocks(consortium, misled);
+        misled.start();
+        consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
+        noBlocks.end();
+
+        consortium.await("the alarm", () -> misled.replica().accountability().report().alarm() != null);
+        assertFalse(misled.replica().catchup().isCurrent());
+    }
+
     /// Wipes a node, and lets the others get several snapshots ahead.
     private static SimNode emptied(Consortium consortium, String name) {
         SimNode node = consortium.node(name);

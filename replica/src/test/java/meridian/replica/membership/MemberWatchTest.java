@@ -1,0 +1,62 @@
+package meridian.replica.membership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.act.Complaint;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ConsensusMessage.Committed;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import org.junit.jupiter.api.Test;
+
+class MemberWatchTest {
+    private static final Duration STEP = Duration.ofMillis(200);
+    private static final int SMALL_BLOCK = 20 << 10;
+    private static final int LARGE_BLOCK = 1 << 20;
+    private static final int LATE = 3;
+    private static final int DEAD = Integer.MAX_VALUE;
+
+    private final Consortium consortium = new Consortium(1);
+    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP);
+    private final List<Commit> commits = new ArrayList<>();
+
+    MemberWatchTest() {
+        watch.watch(consortium.roster().committee(), 0);
+    }
+
+    @Test
+    void aMemberThatTrailsABurstKeepsItsSeatUnlessItStaysLateAfterwards() {
+        assertEquals(List.of(), run(60, LARGE_BLOCK, LATE));
+        assertEquals(List.of(), run(25, SMALL_BLOCK, LATE));
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SLOW)), run(15, SMALL_BLOCK, LATE));
+    }
+
+    @Test
+    void aBurstDoesNotExcuseSilence() {
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(7, LARGE_BLOCK, DEAD));
+    }
+
+    /// The complaints at the end of a stretch in which only `node-7` trails, by so many blocks.
+    private List<Complaint> run(int seconds, int blockBytes, int trailingBlocks) {
+        List<Complaint> complaints = List.of();
+        for (long left = Duration.ofSeconds(seconds).dividedBy(STEP); left > 0; left--) {
+            int height = commits.size() + 1;
+            commits.add(new Commit(1, height, height, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null));
+            watch.executed(commits.getLast(), blockBytes, height * STEP.toNanos());
+            for (int member = 2; member < 7; member++) sign(member, height);
+            if (height > trailingBlocks) sign(7, height - trailingBlocks);
+            complaints = watch.look(consortium.roster(), height * STEP.toNanos());
+        }
+        return complaints;
+    }
+
+    private void sign(int member, int height) {
+        String name = "node-" + member;
+        Commit commit = commits.get(height - 1);
+        var signed = new Signed<>(commit, member - 1, consortium.domain.sign(consortium.voter(name), commit));
+        watch.received(name, new Committed(signed));
+    }
+}
