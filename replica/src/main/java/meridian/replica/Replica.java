@@ -153,7 +153,8 @@ public final class Replica implements Part {
 
         @Override
         public void executed(ExecutedBlock block) {
-            membership.executed(block.commit(), block.membership(), block.block().sizeBytes());
+            membership.executed(
+                    block.commit(), block.membership(), block.block().sizeBytes());
             accountability.executed(block);
         }
 

@@ -1,6 +1,5 @@
 package meridian.replica.catchup;
 
-import meridian.replica.follower.Divergence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -10,6 +9,7 @@ import meridian.protocol.message.FollowMessage.NoBlocks;
 import meridian.protocol.message.FollowMessage.WantBlocks;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.follower.Divergence;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.StoredBlock;
@@ -73,7 +73,9 @@ final class Backfill {
             store.loop().post(() -> {
                 // Both sides are certified, so more than f members have lied, and a state transfer has hidden the fork.
                 if (!store.fitsBetweenNeighbours(blocks)) {
-                    context.follower().diverge(new Divergence(message.first(), message.anchor().certificate(), null));
+                    context.follower()
+                            .diverge(new Divergence(
+                                    message.first(), message.anchor().certificate(), null));
                     return;
                 }
                 store.backfill(blocks);

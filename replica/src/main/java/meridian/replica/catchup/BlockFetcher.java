@@ -46,6 +46,7 @@ final class BlockFetcher {
     private long seenHeight;
     private int runsInFlight;
     private boolean graceScheduled;
+    private boolean sourceHasMore;
 
     BlockFetcher(Context context, Loop loop, Sources sources) {
         this.context = context;
@@ -142,6 +143,7 @@ final class BlockFetcher {
         long before = fetchedHeight;
         fetchedHeight = last;
         runsInFlight++;
+        sourceHasMore = message.partial();
         // Asking first lets the next blocks travel while these are checked.
         if (message.partial()) pull();
         try {
@@ -184,7 +186,8 @@ final class BlockFetcher {
         FollowerStatus status = context.status();
         if (!status.isFollowing()) return false;
         if (!context.isMember()) return true;
-        boolean orderingLags = fetchedHeight >= status.certifiedHeight() || quietNanos() >= MEMBER_GRACE.toNanos();
+        // A member signs only what its own ordering has decided, so at the tip that gets its turn again.
+        boolean orderingLags = sourceHasMore || quietNanos() >= MEMBER_GRACE.toNanos();
         return target.height() > reachedHeight() && orderingLags;
     }
 

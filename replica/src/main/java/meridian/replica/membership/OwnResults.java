@@ -16,11 +16,11 @@ final class OwnResults {
     private final NavigableMap<Long, Reached> byHeight = new TreeMap<>();
 
     private final ArrayDeque<Reached> arriving = new ArrayDeque<>();
- private int usualBlockBytes;
+    private int usualBlockBytes;
 
     /// May be called from any thread. The result counts from the next [#takeIn].
     synchronized void add(Commit commit, int blockBytes, long nowNanos) {
- usualBlockBytes += (blockBytes - usualBlockBytes) / BLOCKS_AVERAGED;
+        usualBlockBytes += (blockBytes - usualBlockBytes) / BLOCKS_AVERAGED;
         if (arriving.size() == MAX_RESULTS) arriving.removeFirst();
         arriving.add(new Reached(commit, nowNanos));
     }

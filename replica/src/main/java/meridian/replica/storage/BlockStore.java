@@ -1,6 +1,5 @@
 package meridian.replica.storage;
 
-import meridian.protocol.proof.BlockResults;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -121,8 +121,12 @@ public final class BlockStore {
     public boolean fitsBetweenNeighbours(List<StoredBlock> blocks) {
         BlockResults first = blocks.getFirst().results();
         BlockResults last = blocks.getLast().results();
-        return resultsAt(first.height() - 1).filter(below -> !leadsTo(below, first)).isEmpty()
-                && resultsAt(last.height() + 1).filter(above -> !leadsTo(last, above)).isEmpty();
+        return resultsAt(first.height() - 1)
+                        .filter(below -> !leadsTo(below, first))
+                        .isEmpty()
+                && resultsAt(last.height() + 1)
+                        .filter(above -> !leadsTo(last, above))
+                        .isEmpty();
     }
 
     private Optional<BlockResults> resultsAt(long height) {

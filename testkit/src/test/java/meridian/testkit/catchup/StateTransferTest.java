@@ -232,7 +232,8 @@ class StateTransferTest {
         consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
         noBlocks.end();
 
-        consortium.await("the alarm", () -> misled.replica().accountability().report().alarm() != null);
+        consortium.await(
+                "the alarm", () -> misled.replica().accountability().report().alarm() != null);
         assertFalse(misled.replica().catchup().isCurrent());
     }
 

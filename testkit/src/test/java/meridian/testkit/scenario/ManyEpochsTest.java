@@ -12,18 +12,26 @@ import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
 class ManyEpochsTest {
-    /// `-Dmeridian.epochs=1000` takes some minutes, and leaves the sleepers short of more handovers than one message holds.
+    /// `-Dmeridian.epochs=1000` takes some minutes, and leaves the sleepers short of more handovers than one message
+    /// holds.
     private static final int EPOCHS = Integer.getInteger("meridian.epochs", 15);
 
     @Test
     void lateMessagesNeverActInALaterEpochAndSleepersFollowFromTheGenesis() {
-        var consortium = Simulation.withSeed(10).cores(4).standbys(2).banks(6).watchers(0)
-                .parameter(Parameter.SILENCE_MILLIS, 500).start();
+        var consortium = Simulation.withSeed(10)
+                .cores(4)
+                .standbys(2)
+                .banks(6)
+                .watchers(0)
+                .parameter(Parameter.SILENCE_MILLIS, 500)
+                .start();
         var alice = consortium.accountHolding(100);
         List<Host> sleepers = List.of(consortium.node("standby-2"), alice.bank().gateway());
         sleepers.forEach(Host::kill);
         var dice = consortium.newDice();
-        consortium.network().delay(envelope -> !envelope.message().statements().isEmpty() && dice.nextInt(50) == 0, ofSeconds(3));
+        consortium
+                .network()
+                .delay(envelope -> !envelope.message().statements().isEmpty() && dice.nextInt(50) == 0, ofSeconds(3));
 
         while (consortium.committee().epoch() <= EPOCHS) {
             SimNode victim = consortium.leader();
