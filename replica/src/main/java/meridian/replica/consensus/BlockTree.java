@@ -72,9 +72,8 @@ final class BlockTree {
         Link link = wantedBy == null ? null : links.get(wantedBy);
         if (link == null || link.block != null) return;
         fetcher.found(batch.hash());
-        long fetchedBytes =
-                link.fetched.values().stream().mapToLong(Batch::sizeBytes).sum();
-        if (fetchedBytes <= Limits.BLOCK_BYTES) link.fetched.put(batch.hash(), batch);
+        if (link.fetchedBytes > Limits.BLOCK_BYTES) return;
+        if (link.fetched.put(batch.hash(), batch) == null) link.fetchedBytes += batch.sizeBytes();
     }
 
     void executed(Executed next) {
@@ -134,25 +133,36 @@ final class BlockTree {
         return link.height() <= certifiedHeight - KEPT_BELOW_CERTIFIED;
     }
 
+    /// Goes on from where it last stopped, because it runs for each batch that arrives.
     private boolean assemble(Link link) {
         if (link.block != null) return true;
-        var batches = new ArrayList<Batch>(link.header.batches().size());
-        long bytes = 0;
-        for (Hash hash : link.header.batches()) {
-            Pooled pooled = pool.get(hash);
-            Batch batch = pooled != null ? pooled.batch() : link.fetched.get(hash);
+        List<Hash> hashes = link.header.batches();
+        while (link.gathered.size() < hashes.size() && link.gatheredBytes <= Limits.BLOCK_BYTES) {
+            Batch batch = find(link, hashes.get(link.gathered.size()));
             if (batch == null) {
-                if (isForgottenByOthers(link)) return false;
-                fetcher.wantBatch(link.hash, hash);
-            } else {
-                batches.add(batch);
-                bytes += batch.sizeBytes();
+                seek(link, hashes.subList(link.gathered.size(), hashes.size()));
+                return false;
             }
+            link.gathered.add(batch);
+            link.gatheredBytes += batch.sizeBytes();
         }
-        if (batches.size() < link.header.batches().size() || bytes > Limits.BLOCK_BYTES) return false;
-        link.block = new Block(link.header, batches);
+        if (link.gatheredBytes > Limits.BLOCK_BYTES) return false;
+        link.block = new Block(link.header, link.gathered);
+        link.gathered.clear();
         link.fetched.clear();
         return true;
+    }
+
+    private void seek(Link link, List<Hash> hashes) {
+        if (isForgottenByOthers(link) || !fetcher.awaitBatches(link)) return;
+        for (Hash hash : hashes) {
+            if (find(link, hash) == null) fetcher.wantBatch(link.hash, hash);
+        }
+    }
+
+    private @Nullable Batch find(Link link, Hash hash) {
+        Pooled pooled = pool.get(hash);
+        return pooled != null ? pooled.batch() : link.fetched.get(hash);
     }
 
     /// The batches of this block and its ancestors that have no certificate yet.

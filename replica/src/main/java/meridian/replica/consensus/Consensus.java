@@ -272,7 +272,7 @@ public final class Consensus {
                         committee.faults(),
                         around.health().quorumRoundTripNanos(committee),
                         around.syncNanos().getAsLong(),
-                        lagNanos);
+                        lagNanos + around.arrivals().lagNanos(tickedNanos));
     }
 
     /// Does whatever the batches that have arrived make possible.

@@ -57,7 +57,15 @@ final class Fetcher {
 
     void wantBatch(Hash block, Hash batch) {
         want(block, batch);
+    }
+
+    /// Asks to be woken by the next batch, and says whether it is time to list all that the block lacks again.
+    boolean awaitBatches(Link link) {
         arrivals.awaitNext();
+        if (link.sought && seat.now() - link.soughtNanos < RETRY_NANOS) return false;
+        link.sought = true;
+        link.soughtNanos = seat.now();
+        return true;
     }
 
     private Want want(Hash block, Hash missing) {
@@ -84,9 +92,10 @@ final class Fetcher {
     void tick(int leaderSeat, long roundTripNanos) {
         long now = seat.now();
         wants.values().removeIf(want -> now - want.repeatedNanos > FORGET_NANOS);
+        long queuedNanos = 2 * arrivals.lagNanos(now);
         var batches = new LinkedHashMap<Request, List<Hash>>();
         wants.forEach((hash, want) -> {
-            if (now - want.dueNanos < 0) return;
+            if (now - want.dueNanos < (hash.equals(want.block) ? 0 : queuedNanos)) return;
             int holder = (leaderSeat + want.attempts++) % seat.committee().size();
             if (holder == seat.index())
                 holder = (leaderSeat + want.attempts++) % seat.committee().size();

@@ -1,6 +1,8 @@
 package meridian.replica.consensus;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import meridian.protocol.chain.Batch;
@@ -16,6 +18,15 @@ final class Link {
     final BlockHeader header;
     /// Batches that were fetched for it, until it is whole.
     final Map<Hash, Batch> fetched = new HashMap<>();
+
+    long fetchedBytes;
+
+    /// Its batches up to the first that is missing, until it is whole.
+    final List<Batch> gathered = new ArrayList<>();
+
+    long gatheredBytes;
+    boolean sought;
+    long soughtNanos;
 
     @Nullable
     Block block;

@@ -96,6 +96,10 @@ public final class Patience {
         return lagNanos + 2 * usualLagNanos + executionNanos;
     }
 
+    boolean isStrained() {
+        return strainNanos() > settings.blockInterval().toNanos();
+    }
+
     /// A leader spaces its blocks out when the members are short of CPU or disk. This node judges that by its own work
     /// on final blocks, which a leader can lengthen only with real load.
     private long strainNanos() {

@@ -96,7 +96,7 @@ final class Proposer {
         Heads heads = path.heads();
         InFlight inFlight = shared.tree().inFlight(tip);
         long room = pace.windowBytes() - inFlight.bytes();
-        shortcuts.inFlight(inFlight.bytes());
+        shortcuts.busy(isBusy(inFlight.bytes()));
         List<Batch> batches = selector.select(heads, Math.min(room, BUDGET_BYTES), inFlight::assuredBytes, shortcuts);
         List<Bytes> acts = shared.acts().waiting().stream()
                 .limit(Limits.BLOCK_ACTS)
@@ -114,8 +114,12 @@ final class Proposer {
         boolean full = block.sizeBytes() >= BUDGET_BYTES || batches.size() == Limits.BLOCK_BATCHES;
         intervalNanos = full ? shared.settings().blockInterval().toNanos() : pace.intervalNanos();
         pace.proposed(block.height(), startedNanos, block.sizeBytes(), block.sizeBytes() >= room);
-        shortcuts.inFlight(inFlight.bytes() + block.sizeBytes());
+        shortcuts.busy(isBusy(inFlight.bytes() + block.sizeBytes()));
         publish(block, startedNanos);
+    }
+
+    private boolean isBusy(long inFlightBytes) {
+        return inFlightBytes >= InFlight.ASSURED_BYTES || shared.patience().isStrained();
     }
 
     /// The quorum with the latest clocks may include members that do not vote. So after a failed view every clock is

@@ -62,8 +62,8 @@ final class Shortcuts implements FairSelector.Gate {
         this.seat = seat;
     }
 
-    void inFlight(long bytes) {
-        busy = bytes >= InFlight.ASSURED_BYTES;
+    void busy(boolean now) {
+        busy = now;
     }
 
     void fetched(Batch batch, int bySeat) {

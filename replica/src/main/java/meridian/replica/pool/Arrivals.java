@@ -6,8 +6,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Limits;
+import org.jspecify.annotations.Nullable;
 
 /// Checked batches on their way from the network's threads to the pool. Waking the ordering loop costs more than
 /// pooling
@@ -15,11 +17,19 @@ import meridian.protocol.chain.Limits;
 public final class Arrivals {
     private static final int MAX_BYTES_PER_BANK = 2 * Limits.WINDOW_BYTES;
 
+    /// A batch's wait for its check, which counts for less as time passes.
+    private record Delay(long nanos, long endedNanos) {
+        long leftAt(long nowNanos) {
+            return Math.max(0, nanos - Math.max(0, nowNanos - endedNanos) / 2);
+        }
+    }
+
     private final Queue<Pooled> queue = new ConcurrentLinkedQueue<>();
     private final Map<Integer, AtomicInteger> queuedBytes = new ConcurrentHashMap<>();
     private final AtomicBoolean awaited = new AtomicBoolean();
     private final Consumer<Pooled> admit;
     private final Runnable wake;
+    private final AtomicReference<@Nullable Delay> delay = new AtomicReference<>();
 
     /// @param admit takes each batch, on the ordering loop
     /// @param wake is called on any thread, and must lead to [#collect]
@@ -35,6 +45,17 @@ public final class Arrivals {
         bytes.addAndGet(pooled.batch().sizeBytes());
         queue.add(pooled);
         wakeIfAwaited();
+    }
+
+    /// A batch had to queue for its check. Safe on any thread.
+    public void delayed(long arrivedNanos, long nowNanos) {
+        if (nowNanos - arrivedNanos > lagNanos(nowNanos)) delay.set(new Delay(nowNanos - arrivedNanos, nowNanos));
+    }
+
+    /// How far the checks have lately been behind the network. A batch that seems to be missing may be in that queue.
+    public long lagNanos(long nowNanos) {
+        Delay longest = delay.get();
+        return longest == null ? 0 : longest.leftAt(nowNanos);
     }
 
     public void collect() {

@@ -5,10 +5,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.port.Loop;
+import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.Pooled;
 import meridian.replica.port.Platform;
 
@@ -22,7 +24,7 @@ final class BatchChecks {
     /// So many batches in a row go to one loop, and share its waking.
     private static final int RUN_BATCHES = 16;
 
-    private static final int REMEMBERED_BATCHES = 512;
+    private static final int REMEMBERED_BATCHES = Limits.WINDOW_BATCHES;
 
     private static final class Stream {
         final AtomicLong arrivedNanos;
@@ -37,14 +39,14 @@ final class BatchChecks {
 
     private final Platform platform;
     private final SigningDomain domain;
-    private final Consumer<Pooled> signed;
+    private final Arrivals arrivals;
     private final Map<Integer, Stream> streams = new ConcurrentHashMap<>();
 
-    /// @param signed takes each batch whose signature is valid, in any order
-    BatchChecks(Platform platform, SigningDomain domain, Consumer<Pooled> signed) {
+    /// @param arrivals takes each batch whose signature is valid, in any order
+    BatchChecks(Platform platform, SigningDomain domain, Arrivals arrivals) {
         this.platform = platform;
         this.domain = domain;
-        this.signed = signed;
+        this.arrivals = arrivals;
     }
 
     /// The batch's bank is in the roster.
@@ -53,18 +55,25 @@ final class BatchChecks {
         long nowNanos = pooled.arrivedNanos();
         Stream stream = streams.computeIfAbsent(batch.bank(), _ -> new Stream(nowNanos - STREAM_GAP_NANOS));
         if (nowNanos - stream.arrivedNanos.getAndSet(nowNanos) >= STREAM_GAP_NANOS) {
-            checkNow(pooled, stream);
-        } else {
-            int loop = Math.floorMod(batch.header().sequence() / RUN_BATCHES + batch.bank(), LOOPS);
-            platform.loop("checks-" + loop).post(() -> checkNow(pooled, stream));
+            if (isSigned(batch)) arrivals.add(pooled);
+            return;
         }
+        Loop loop =
+                platform.loop("checks-" + Math.floorMod(batch.header().sequence() / RUN_BATCHES + batch.bank(), LOOPS));
+        loop.post(() -> {
+            if (!isSigned(batch)) return;
+            arrivals.delayed(pooled.arrivedNanos(), loop.nanoTime());
+            arrivals.add(pooled);
+        });
     }
 
-    private void checkNow(Pooled pooled, Stream stream) {
-        Batch batch = pooled.batch();
+    /// Checks any batch on the caller's thread.
+    boolean isSigned(Batch batch) {
+        Stream stream = streams.get(batch.bank());
+        if (stream == null) return batch.isSigned(domain);
         int place = Math.floorMod(batch.header().sequence(), REMEMBERED_BATCHES);
-        if (!batch.hash().equals(stream.signed.get(place)) && !batch.isSigned(domain)) return;
+        if (!batch.hash().equals(stream.signed.get(place)) && !batch.isSigned(domain)) return false;
         stream.signed.set(place, batch.hash());
-        signed.accept(pooled);
+        return true;
     }
 }

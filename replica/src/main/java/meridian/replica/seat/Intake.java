@@ -6,7 +6,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.committee.Peer;
-import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
@@ -30,7 +29,7 @@ final class Intake {
     }
 
     private final Loop loop;
-    private final SigningDomain domain;
+
     private final BatchPool pool;
     private final BatchChecks checks;
     private final Handler handler;
@@ -38,10 +37,10 @@ final class Intake {
     private final Map<Peer.Node, Long> mutedNanos = new ConcurrentHashMap<>();
     private volatile @Nullable Roster roster;
 
-    Intake(Loop loop, SigningDomain domain, BatchPool pool, BatchChecks checks, Handler handler) {
+    Intake(Loop loop, BatchPool pool, BatchChecks checks, Handler handler) {
         this.checks = checks;
         this.loop = loop;
-        this.domain = domain;
+
         this.pool = pool;
         this.handler = handler;
     }
@@ -62,7 +61,7 @@ final class Intake {
     void receive(Peer.Node from, ConsensusMessage message) {
         long arrivedNanos = loop.nanoTime();
         if (isMuted(from) || (isWatcher(from) && !(message instanceof OfferAct))) return;
-        if (message instanceof RelayedBatch(var batch) && !batch.isSigned(domain)) {
+        if (message instanceof RelayedBatch(var batch) && !checks.isSigned(batch)) {
             mute(from);
             return;
         }

@@ -84,7 +84,7 @@ public final class Ordering implements Part {
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes());
         fence = new Fence(platform, loop, domain, self, journal, this::reconsiderSeat);
         var arrivals = new Arrivals(pooled -> admit(pooled, false), () -> loop.post(this::advance));
-        intake = new Intake(loop, domain, batches, new BatchChecks(platform, domain, arrivals::add), this::handle);
+        intake = new Intake(loop, batches, new BatchChecks(platform, domain, arrivals), this::handle);
         router = new Router(platform.network(), execution);
         feed = new ResultFeed(platform.loop("results"), platform.network());
         var acts = new ActPool();
