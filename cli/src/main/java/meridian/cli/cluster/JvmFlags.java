@@ -42,12 +42,14 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         else if (kind == ProcessKind.WATCHER) flags.addAll(compact());
         else if (isStarved()) flags.addAll(frugal(usual));
         else if (kind == ProcessKind.GATEWAY) flags.addAll(shortPauses(usual * 2, usual * 2 + 2048));
-        else flags.addAll(thrifty(256 + stateMebibytes() * 2));
+        else flags.addAll(thrifty());
         if (kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
         if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
         else if (!isRoomy()) {
             int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? 2 : 8);
             flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
+            // The compilers leave tens of megabytes with the C library.
+            if (IS_LINUX) flags.add("-XX:TrimNativeHeapInterval=30000");
         }
         return flags;
     }
@@ -81,13 +83,13 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
 
     /// On a crowded host CPU is scarcer than a pause is harmful, since a quorum does not wait for one paused node.
     /// The low time ratio keeps G1 from using the room above the usual size until it must.
-    private static List<String> thrifty(long usualMebibytes) {
+    private List<String> thrifty() {
         var flags = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:GCTimeRatio=3",
-                "-Xms" + usualMebibytes + "m",
-                "-Xmx" + (usualMebibytes * 2 + 1024) + "m"));
+                "-Xms" + (256 + stateMebibytes()) + "m",
+                "-Xmx" + (1536 + stateMebibytes() * 4) + "m"));
         flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
         return flags;
     }
@@ -115,8 +117,10 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private List<String> compact() {
         var flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
-                "-Xmn64m",
-                "-Xms" + (96 + stateMebibytes()) + "m",
+                "-Xmn48m",
+                "-Xms" + (96 + stateMebibytes() * 3 / 4) + "m",
+                "-XX:MinHeapFreeRatio=10",
+                "-XX:MaxHeapFreeRatio=25",
                 "-Xmx" + (256 + stateMebibytes() * 5 / 4) + "m",
                 "-XX:ReservedCodeCacheSize=64m"));
         if (IS_LINUX) flags.add("-XX:+UseTransparentHugePages");

@@ -1,11 +1,14 @@
 package meridian.testkit.live;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,9 +33,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// What release 1.0.0 wrote must open in every later one. `scripts/make-fixture` recorded the archive, whose keys
-/// guard nothing. Its genesis fixes the cluster's ports, from 13400 on.
+/// guard nothing. Its genesis fixes the cluster's ports, from 13400 on, so test runs on one machine take turns.
 class CompatibilityTest {
     private static final Path ARCHIVE = Path.of("src/test/fixtures/1.0.0.zip");
+    private static final Path PORTS_LOCK =
+            Path.of(System.getProperty("java.io.tmpdir"), "meridian-ports-13400-" + System.getProperty("user.name"));
     private static final UUID PAID = UUID.fromString("00000000-0000-4000-8000-000000000001");
 
     @TempDir
@@ -59,7 +64,9 @@ class CompatibilityTest {
 
     @Test
     void aClusterGoesOnFromTheDataOfTheFirstRelease() throws Exception {
-        try (var live = LiveCluster.reopen(cluster.dir())) {
+        try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
+                var _ = turns.lock();
+                var live = LiveCluster.reopen(cluster.dir())) {
             assertEquals("98750.00", live.balance("B01-1"));
             assertEquals("applied", pay(live, PAID).text("status"));
             assertEquals("98750.00", live.balance("B01-1"), "the recorded id paid twice");
