@@ -231,7 +231,7 @@ public final class Consensus {
         voter.enteredView();
         pacemaker.enteredView();
         if (shared.isLeader()) lead();
-        else if (isSlowerThanTheQuorum()) pacemaker.suspect(Grievance.SLOW);
+        else if (watch.isFurtherThanTheQuorum()) pacemaker.suspect(Grievance.SLOW);
         judgeLeader();
         pacemaker.weighSuspicions();
     }
@@ -247,13 +247,6 @@ public final class Consensus {
         if (view != ledView) return;
         proposer = new Proposer(shared, shortcuts, voter, start);
         proposer.wake();
-    }
-
-    /// At most f members can be, so this never rules out every leader.
-    private boolean isSlowerThanTheQuorum() {
-        long roundTripNanos = around.health().roundTripNanos(seat.peer(shared.leaderSeat()));
-        return roundTripNanos > shared.patience().promptNanos()
-                && !shared.patience().isFailing();
     }
 
     private void tick() {
@@ -299,10 +292,6 @@ public final class Consensus {
                 && watch.inViewNanos() < around.settings().baseTimeout().toNanos()) return null;
         if (around.provenCheat()
                 .test(seat.committee().member(shared.leaderSeat()).votingKey())) return Grievance.CHEATING;
-        Peer.Node leader = seat.peer(shared.leaderSeat());
-        long silenceNanos = around.settings().heartbeatInterval().toNanos()
-                + shared.patience().timeoutNanos();
-        boolean gone = around.health().isDisconnected(leader) || around.health().silentNanos(leader) > silenceNanos;
-        return gone ? Grievance.SILENT : watch.grievance();
+        return watch.isGone() ? Grievance.SILENT : watch.grievance();
     }
 }

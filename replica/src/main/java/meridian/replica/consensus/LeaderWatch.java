@@ -3,6 +3,7 @@ package meridian.replica.consensus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Vote;
 import meridian.replica.pool.Pooled;
@@ -93,6 +94,20 @@ final class LeaderWatch {
             if (pooled == null || pooled.arrivedNanos() - enteredNanos < 0) continue;
             tardiness.sampleBatch(pooled.batch().bank(), arrivedNanos - pooled.arrivedNanos() > promptNanos);
         }
+    }
+
+    boolean isGone() {
+        Peer.Node leader = seat.peer(shared.leaderSeat());
+        long silenceNanos = shared.settings().heartbeatInterval().toNanos()
+                + shared.patience().timeoutNanos();
+        return shared.health().isDisconnected(leader) || shared.health().silentNanos(leader) > silenceNanos;
+    }
+
+    /// At most f members can be, so this never rules out every leader.
+    boolean isFurtherThanTheQuorum() {
+        long roundTripNanos = shared.health().roundTripNanos(seat.peer(shared.leaderSeat()));
+        return roundTripNanos > shared.patience().promptNanos()
+                && !shared.patience().isFailing();
     }
 
     /// Why the leader should go, or null if it may stay.
