@@ -3,9 +3,7 @@ package meridian.replica.follower;
 import static java.lang.System.Logger.Level.WARNING;
 import static meridian.protocol.wire.MalformedException.require;
 
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.ledger.Ledger;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// state transfer can run meanwhile, and starts over if that brings a newer snapshot.
 final class SnapshotLoader {
     private static final System.Logger LOG = System.getLogger(SnapshotLoader.class.getName());
-    private static final int CHUNKS_AT_ONCE = 32;
+    private static final int CHUNKS_AT_ONCE = 64;
 
     /// A state from which to replay the stored blocks.
     ///
@@ -28,7 +26,13 @@ final class SnapshotLoader {
     record Base(
             Ledger ledger, long height, long work, @Nullable Anchor anchor) {}
 
-    private record Load(SnapshotFile file, Manifest manifest, StateAssembler assembler) {}
+    private record Load(SnapshotFile file, Manifest manifest, StateAssembler assembler) {
+        boolean accept(int index) {
+            return file.chunk(index)
+                    .filter(bytes -> assembler.accept(index, bytes))
+                    .isPresent();
+        }
+    }
 
     private final Platform platform;
     private final Follower follower;
@@ -81,13 +85,9 @@ final class SnapshotLoader {
                     load.file().manifest().anchor()));
             return;
         }
-        List<byte[]> chunks = IntStream.range(first, first + count)
-                .mapToObj(index ->
-                        load.file().chunk(index).orElseThrow(() -> new MalformedException("a chunk is missing")))
-                .toList();
         var accepted = new boolean[count];
-        platform.parallel(count, i -> accepted[i] = load.assembler().accept(first + i, chunks.get(i)));
-        for (boolean isRight : accepted) require(isRight, "a chunk is damaged");
+        platform.parallel(count, i -> accepted[i] = load.accept(first + i));
+        for (boolean isRight : accepted) require(isRight, "a chunk is missing or damaged");
         store.loop().post(() -> step(load.file(), () -> loadFrom(load, first + count)));
     }
 }

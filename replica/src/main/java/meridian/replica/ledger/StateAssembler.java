@@ -21,7 +21,8 @@ public final class StateAssembler {
         this.accepted = new boolean[manifest.chunkCount()];
     }
 
-    /// Keeps the chunk if it is the right one, and says whether it is. Different indexes may be given on several
+    /// Keeps the chunk if it is the right one, and says whether it is. The ledger then owns the array. Different
+    /// indexes may be given on several
     /// threads at once.
     public boolean accept(int index, byte[] bytes) {
         if (!manifest.fits(index, bytes)) return false;

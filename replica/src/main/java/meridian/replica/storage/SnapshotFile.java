@@ -69,7 +69,7 @@ public final class SnapshotFile implements AutoCloseable {
         return end;
     }
 
-    /// A chunk's bytes, unchecked, if the file has it.
+    /// A chunk's bytes, unchecked, if the file has it. Several threads may read at once, while nothing is added.
     public Optional<byte[]> chunk(int index) {
         return Optional.ofNullable(offsets.get(index)).map(offset -> contentAt(file, offset));
     }

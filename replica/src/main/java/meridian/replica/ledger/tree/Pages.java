@@ -59,6 +59,28 @@ final class Pages {
         }
     }
 
+    /// Like [#reserve] for new pages, but every page must then get its records through [#fill] before any other use.
+    void expect(int records) {
+        if (records < PAGE_RECORDS) {
+            reserve(records);
+        } else {
+            pages = new byte[Math.ceilDiv(records, PAGE_RECORDS)][];
+            capacity = pages.length * PAGE_RECORDS;
+        }
+    }
+
+    /// Puts records into one page, from any thread. A whole page's bytes become that page, because the first touch of
+    /// fresh memory is what a restart spends most time on.
+    synchronized void fill(int first, byte[] bytes) {
+        int page = first >> PAGE_BITS;
+        if (bytes.length == PAGE_RECORDS * recordBytes) {
+            pages[page] = bytes;
+        } else {
+            if (pages[page] == null) pages[page] = new byte[PAGE_RECORDS * recordBytes];
+            System.arraycopy(bytes, 0, pages[page], offset(first), bytes.length);
+        }
+    }
+
     byte[] copyOfFirst(int records) {
         var copy = new byte[records * recordBytes];
         for (int first = 0; first < records; first += PAGE_RECORDS) {

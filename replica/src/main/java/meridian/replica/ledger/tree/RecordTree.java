@@ -33,7 +33,7 @@ public final class RecordTree {
     public static RecordTree toLoad(Chunking chunking) {
         var tree = new RecordTree(chunking.recordBytes());
         tree.size = chunking.records();
-        tree.records.reserve(tree.size);
+        tree.records.expect(tree.size);
         tree.changed.reserve(tree.size);
         tree.reserveLevels(StateTree.depth(tree.size));
         return tree;
@@ -189,7 +189,7 @@ public final class RecordTree {
     }
 
     private Hash load(int first, byte[] bytes, int level) {
-        System.arraycopy(bytes, 0, page(first), offset(first), bytes.length);
+        records.fill(first, bytes);
         int[] indexes =
                 IntStream.range(first, first + bytes.length / recordBytes).toArray();
         hashRecords(indexes, 0, indexes.length);
