@@ -29,7 +29,7 @@ final class JavaCommand {
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 
-        List<String> words = detached(Priority.niceness(process.kind()));
+        List<String> words = detached(Priority.niceness(cluster, process));
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));

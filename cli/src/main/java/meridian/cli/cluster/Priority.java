@@ -4,20 +4,30 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import meridian.cli.cluster.ClusterFile.Entry;
 
 /// When a host is short of CPU, the nodes that nobody waits for give way.
 final class Priority {
     static final int BACKGROUND = 19;
 
-    private static final int WATCHER = 12;
+    /// A host's watchers together weigh as much as this many members.
+    private static final double WATCHERS_WEIGHT = 2.5;
+
+    private static final double WEIGHT_PER_STEP = 1.25;
     private static final int SESSION_TRIES = 20;
     private static final Duration SESSION_RETRY = Duration.ofMillis(25);
 
     private Priority() {}
 
-    /// A standby may be seated at any moment, and an ordinary user cannot take a niceness back.
-    static int niceness(ProcessKind kind) {
-        return kind == ProcessKind.WATCHER ? WATCHER : 0;
+    /// A standby may be seated at any moment, and an ordinary user cannot take a niceness back, so only watchers give
+    /// way. They do so together: a lone one that gave way as far as one of forty would hardly run at all.
+    static int niceness(Cluster cluster, Entry process) {
+        if (process.kind() != ProcessKind.WATCHER) return 0;
+        long watchers = cluster.processesOn(process.host()).stream()
+                .filter(neighbour -> neighbour.kind() == ProcessKind.WATCHER)
+                .count();
+        long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
+        return Math.clamp(steps, 0, BACKGROUND);
     }
 
     static void yieldSession(Process background) throws InterruptedException {

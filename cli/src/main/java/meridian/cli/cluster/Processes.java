@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.json.Json;
@@ -19,6 +20,7 @@ import meridian.protocol.wire.MalformedException;
 /// Starts, finds and stops the processes of a cluster that run on this machine. They outlive the command.
 public final class Processes {
     private static final Duration GRACE = Duration.ofSeconds(8);
+    private static final Duration EXEC_PATIENCE = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(20);
     private static final String STOPPING = "stopping: ";
     private static final int LOG_TAIL_BYTES = 4096;
@@ -47,9 +49,21 @@ public final class Processes {
             String marker = JavaCommand.marker(cluster, process);
             return ProcessHandle.of(
                             Long.parseLong(Files.readString(pidFileOf(process)).strip()))
-                    .filter(handle -> handle.info().commandLine().orElse("").contains(marker));
+                    .filter(handle -> commandLineOf(handle).contains(marker));
         } catch (IOException | NumberFormatException noPid) {
             return Optional.empty();
+        }
+    }
+
+    /// Linux shows none while a process replaces its program, as ours do twice on starting. Taking that for a stopped
+    /// process would start a second copy. A process without memory is ending, or is the kernel's.
+    static String commandLineOf(ProcessHandle handle) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            String line = handle.info().commandLine().orElse("");
+            if (!line.isEmpty() || !statusOf(handle).contains("VmSize:")) return line;
+            if (System.nanoTime() - startNanos > EXEC_PATIENCE.toNanos()) return line;
+            LockSupport.parkNanos(POLL.toNanos());
         }
     }
 
@@ -129,11 +143,15 @@ public final class Processes {
     /// its ports and locks once it is a zombie with no other threads.
     private static boolean isGone(ProcessHandle handle) {
         if (!handle.isAlive()) return true;
+        String status = statusOf(handle);
+        return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    }
+
+    private static String statusOf(ProcessHandle handle) {
         try {
-            String status = Files.readString(Path.of("/proc", Long.toString(handle.pid()), "status"));
-            return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
-        } catch (IOException notLinux) {
-            return false;
+            return Files.readString(Path.of("/proc", Long.toString(handle.pid()), "status"));
+        } catch (IOException goneOrNotLinux) {
+            return "";
         }
     }
 

@@ -72,7 +72,7 @@ public final class Startup {
                 if (waiting.removeAll(ready(http, waiting, untilServing))) lastArrivalNanos = System.nanoTime();
                 requireAlive();
                 started.forEach(
-                        (process, child) -> Priority.applyToSession(Priority.niceness(process.kind()), child.pid()));
+                        (process, child) -> Priority.applyToSession(Priority.niceness(cluster, process), child.pid()));
                 if (waiting.isEmpty()) return;
                 if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
                 progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");

@@ -18,7 +18,9 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Main;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Survey;
 import meridian.cli.payment.BankGateway;
@@ -30,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// The demo's scenes. Each runs real commands, and fails if one does not do what the scene says.
 final class Story {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration PROOF_PROMISE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(250);
     private static final Duration LOAD_BEFORE_KILL = Duration.ofSeconds(2);
     private static final int LOAD_SECONDS = 8;
@@ -125,6 +128,14 @@ final class Story {
         String cheat = new Survey(cluster, http).leader();
         onCluster(true, "drill " + cheat + " equivocate");
         Instant cheatedAt = Instant.now();
+        Entry watcher = cluster.node(ProcessKind.WATCHER.nameOf(1));
+        await(
+                cluster,
+                http,
+                survey -> holdsProof(survey, watcher),
+                cheatedAt,
+                PROOF_PROMISE,
+                watcher + " had no proof");
         await(
                 cluster,
                 http,
@@ -141,6 +152,12 @@ final class Story {
         onCluster(true, "pay B07-42 B01-1 0.01");
     }
 
+    private static boolean holdsProof(Survey survey, Entry node) {
+        return survey.reportOf(node)
+                .filter(report -> report.path("proofs").asInt(0) > 0)
+                .isPresent();
+    }
+
     private static void awaitReplaced(Cluster cluster, ClusterHttp http, String member, Instant since)
             throws InterruptedException {
         Survey survey = await(
@@ -151,11 +168,22 @@ final class Story {
 
     private static Survey await(Cluster cluster, ClusterHttp http, Predicate<Survey> condition, String otherwise)
             throws InterruptedException {
-        for (Instant deadline = Instant.now().plus(PATIENCE); Instant.now().isBefore(deadline); Thread.sleep(POLL)) {
+        return await(cluster, http, condition, Instant.now(), PATIENCE, otherwise);
+    }
+
+    private static Survey await(
+            Cluster cluster,
+            ClusterHttp http,
+            Predicate<Survey> condition,
+            Instant since,
+            Duration limit,
+            String otherwise)
+            throws InterruptedException {
+        for (; Instant.now().isBefore(since.plus(limit)); Thread.sleep(POLL)) {
             var survey = new Survey(cluster, http);
             if (condition.test(survey)) return survey;
         }
-        throw new CommandFailure(otherwise + " within " + PATIENCE.toSeconds() + " s");
+        throw new CommandFailure(otherwise + " within " + limit.toSeconds() + " s");
     }
 
     private static void verify(Cluster cluster, Path file) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /// Runs the checkout's `./meridian`, as a user does.
@@ -34,11 +35,17 @@ public final class Launcher {
     }
 
     public static Result run(Object... arguments) throws IOException, InterruptedException {
+        return runWith(Map.of(), arguments);
+    }
+
+    static Result runWith(Map<String, String> environment, Object... arguments)
+            throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of(SCRIPT.toString()));
         for (Object argument : arguments) command.add(argument.toString());
         Path out = Files.createTempFile("meridian", ".out");
         Path err = Files.createTempFile("meridian", ".err");
         var builder = new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
+        builder.environment().putAll(environment);
         Process process = builder.start();
         try {
             assertTrue(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), command + " hangs");
