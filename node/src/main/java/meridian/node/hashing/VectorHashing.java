@@ -24,7 +24,8 @@ public final class VectorHashing {
     private static final int MAX_LOSSES_IN_A_ROW = 5_000;
 
     private static final int MAX_MESSAGE_BYTES = 300;
-    private static final int HEATS = 2;
+    /// A processor may need tens of microseconds to wake its vector units.
+    private static final long RACE_NANOS = 100_000;
 
     private final BulkHasher lanes = new LaneHasher();
     private final BulkHasher oneByOne = new BulkHasher.OneByOne();
@@ -42,6 +43,7 @@ public final class VectorHashing {
         if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) return;
         Thread.ofPlatform().name("hash-race").daemon().start(() -> {
             if (Compression.isNative()) new VectorHashing().race();
+            else LOG.log(INFO, "this processor has no vectors of 512 bits to hash trees on");
         });
     }
 
@@ -72,14 +74,15 @@ public final class VectorHashing {
 
     private long bestNanos(BulkHasher hasher, int length, byte[] hashes) {
         long best = Long.MAX_VALUE;
-        for (int heat = 0; heat < HEATS; heat++) {
+        long end = System.nanoTime() + RACE_NANOS;
+        do {
             long start = System.nanoTime();
             for (int i = 0; i < Compression.LANES; i++) {
                 hasher.add((byte) i, messages, i * length, length, hashes, i * Hash.BYTES);
             }
             hasher.flush();
             best = Math.min(best, System.nanoTime() - start);
-        }
+        } while (System.nanoTime() - end < 0);
         return best;
     }
 }

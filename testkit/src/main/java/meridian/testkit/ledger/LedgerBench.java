@@ -39,7 +39,7 @@ public final class LedgerBench implements Subcommand {
     @Option(names = "--accounts", description = "Default: ${DEFAULT-VALUE}.")
     int accounts = 15_000_000;
 
-    @Option(names = "--numbers", description = "dense (the default), sparse, colliding or misleading.")
+    @Option(names = "--numbers", description = "dense (the default), sparse, colliding or gapped.")
     Numbering numbering = Numbering.DENSE;
 
     @Option(names = "--skew", description = "Zipf exponent of accounts; 0 is uniform. Default: ${DEFAULT-VALUE}.")

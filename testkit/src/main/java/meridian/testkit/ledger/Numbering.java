@@ -1,6 +1,7 @@
 package meridian.testkit.ledger;
 
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.proof.AccountLeaf;
 
 /// Ways in which a bank may number its accounts.
 enum Numbering {
@@ -10,8 +11,8 @@ enum Numbering {
     SPARSE,
     /// Equal in their lowest 24 bits, which is what defeats a simple hash table.
     COLLIDING,
-    /// Dense but for one gap after the first. Every guess of an account's place is then plausible, and wrong.
-    MISLEADING;
+    /// Dense but for one gap in every leaf, so that no account's place follows from its number.
+    GAPPED;
 
     /// Odd, so that multiplying by it permutes the account numbers.
     private static final long SCATTER = 0x9E37_79B9_7F4BL;
@@ -22,7 +23,7 @@ enum Numbering {
             case DENSE -> ordinal;
             case SPARSE -> AccountId.numberOf(ordinal * SCATTER);
             case COLLIDING -> ordinal << 24;
-            case MISLEADING -> ordinal == 1 ? 1 : ordinal + 100;
+            case GAPPED -> ordinal + ordinal / AccountLeaf.CAPACITY;
         };
     }
 }

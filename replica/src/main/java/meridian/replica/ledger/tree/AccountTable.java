@@ -18,11 +18,11 @@ public final class AccountTable {
     public static final long NO_SLOT = -1;
 
     private static final int POSITION_BITS = 4;
-    private static final int LOCATED_TOGETHER = 64;
+    private static final int SEARCHED_TOGETHER = 64;
 
     private final RecordTree tree;
     private final LeafDirectory directory = new LeafDirectory();
-    private final LeafRuns runs = new LeafRuns();
+    private final DenseRuns runs = new DenseRuns();
     /// The accounts of each bank that has a range.
     private long[] counts = new long[0];
 
@@ -31,7 +31,8 @@ public final class AccountTable {
         this.tree = tree;
         for (int leaf = 0; leaf < tree.size(); leaf++) {
             long firstKey = AccountLeaf.firstKey(tree.page(leaf), tree.offset(leaf));
-            register(firstKey, leaf);
+            directory.add(firstKey, leaf);
+            if (hasNoGap(leaf)) runs.add(firstKey, leaf);
             int bank = AccountId.bankOf(firstKey);
             if (bank >= counts.length) counts = Arrays.copyOf(counts, bank + 1);
             counts[bank] += AccountLeaf.count(tree.page(leaf), tree.offset(leaf));
@@ -51,7 +52,8 @@ public final class AccountTable {
     }
 
     public long find(long key) {
-        return isCovered(key) ? findIn(directory.floor(key), key) : NO_SLOT;
+        long slot = runs.slotOf(key);
+        return slot == NO_SLOT && isCovered(key) ? findIn(directory.floor(key), key) : slot;
     }
 
     /// The same as [#find(long)], and faster if the slot that [#locate] gave for this key still holds it.
@@ -62,20 +64,18 @@ public final class AccountTable {
     /// Replaces each key by its slot, and readies that for a change. Several threads may call this at once, while
     /// nothing changes the table.
     public void locate(long[] keys) {
-        var guesses = new long[Math.min(keys.length, LOCATED_TOGETHER)];
-        var missed = new int[guesses.length];
-        for (int from = 0; from < keys.length; from += guesses.length) {
-            int count = Math.min(guesses.length, keys.length - from);
-            for (int i = 0; i < count; i++) guesses[i] = guess(keys[from + i]);
-            prefetch(guesses, 0, count);
-            int misses = 0;
-            for (int i = 0; i < count; i++) {
-                if (holds(guesses[i], keys[from + i])) keys[from + i] = guesses[i];
-                else if (isCovered(keys[from + i])) missed[misses++] = from + i;
-                else keys[from + i] = NO_SLOT;
+        var missed = new int[Math.min(keys.length, SEARCHED_TOGETHER)];
+        int misses = 0;
+        for (int i = 0; i < keys.length; i++) {
+            long slot = runs.slotOf(keys[i]);
+            if (slot == NO_SLOT && isCovered(keys[i])) missed[misses++] = i;
+            else keys[i] = slot;
+            if (misses == missed.length) {
+                search(keys, missed, misses);
+                misses = 0;
             }
-            if (misses > 0) search(keys, missed, misses);
         }
+        if (misses > 0) search(keys, missed, misses);
         for (long slot : keys) {
             if (slot != NO_SLOT) tree.preserve(leafOf(slot));
         }
@@ -148,13 +148,11 @@ public final class AccountTable {
         return AccountLeaf.number(tree.page(leafOf(slot)), cellOf(slot));
     }
 
-    /// Where the account lies if its bank's numbers have no gaps up to it. Never a slot of another bank.
-    private long guess(long key) {
-        if (!isCovered(key)) return NO_SLOT;
-        int bank = AccountId.bankOf(key);
-        long first = slot(runs.first(bank), 0);
-        long ahead = AccountId.numberOf(key) - numberIn(first);
-        return ahead >= 0 && ahead < (long) runs.length(bank) * CAPACITY ? first + ahead : NO_SLOT;
+    private boolean hasNoGap(int leaf) {
+        byte[] page = tree.page(leaf);
+        int at = tree.offset(leaf);
+        long numbers = AccountLeaf.lastNumber(page, at) - AccountId.numberOf(AccountLeaf.firstKey(page, at)) + 1;
+        return numbers == CAPACITY && AccountLeaf.count(page, at) == CAPACITY;
     }
 
     /// Replaces the keys at the first `count` of these positions by their slots.
@@ -212,13 +210,8 @@ public final class AccountTable {
     private int addLeaf(long firstKey, long lastNumber, int count) {
         int leaf = tree.append();
         AccountLeaf.setRange(tree.edit(leaf), tree.offset(leaf), firstKey, lastNumber, count);
-        register(firstKey, leaf);
-        return leaf;
-    }
-
-    private void register(long firstKey, int leaf) {
         directory.add(firstKey, leaf);
-        runs.add(AccountId.bankOf(firstKey), leaf);
+        return leaf;
     }
 
     private static long slot(int leaf, int position) {

@@ -3,6 +3,7 @@ package meridian.replica.ledger.tree;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -52,25 +53,36 @@ class AccountTableTest {
     }
 
     @Test
-    void aGuessedPlaceIsNeverAnotherAccountsOrAnotherBanks() {
+    void aComputedPlaceIsNeverAnotherAccountsOrAnotherBanks() {
         var tree = new RecordTree(AccountLeaf.BYTES);
-        var table = new AccountTable(tree);
-        // The second bank carries on the first one's numbers, in the leaves just behind it.
+        var opening = new AccountTable(tree);
+        var open = new HashSet<Long>();
+        // The second bank carries on the first one's numbers, in the leaves just behind it, but for one gap.
         for (int bank = 0; bank < 2; bank++) {
-            table.coverBanks(bank + 1);
-            for (long number = 1; number <= 64; number++) table.append(AccountId.key(bank, 64L * bank + number), 0);
+            opening.coverBanks(bank + 1);
+            for (long number = 96L * bank + 1; number <= 96L * bank + 96; number++) {
+                long key = AccountId.key(bank, number);
+                if (number != 130 && open.add(key)) opening.append(key, key);
+            }
         }
+        var table = new AccountTable(tree);
         table.coverBanks(3);
-        table.insert(AccountId.key(1, 7), 0);
-        table.insert(AccountId.key(0, 66), 0);
+        for (long key : List.of(AccountId.key(1, 7), AccountId.key(1, 130), 0L, 98L)) {
+            open.add(key);
+            table.insert(key, key);
+        }
 
-        long[] keys = LongStream.range(0, 4 * 200)
+        long[] keys = LongStream.range(0, 4 * 300)
                 .map(i -> AccountId.key((int) (i % 4), i / 4))
                 .toArray();
         for (AccountTable view : List.of(table, new AccountTable(tree))) {
             long[] slots = keys.clone();
             view.locate(slots);
-            for (int i = 0; i < keys.length; i++) assertEquals(view.find(keys[i]), slots[i], "key " + i);
+            for (int i = 0; i < keys.length; i++) {
+                assertEquals(view.find(keys[i]), slots[i], "key " + i);
+                if (open.contains(keys[i])) assertEquals(keys[i], view.amount(slots[i]));
+                else assertEquals(AccountTable.NO_SLOT, slots[i]);
+            }
         }
     }
 }
