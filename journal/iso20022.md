@@ -18,12 +18,18 @@ resend pays, or a row is removed and the resend of a settled payment looks unpay
 A cancel returns the id's earlier outcome, so it also finds the payment that had settled. A wrong currency or amount
 needs no cancel, as no table can change it. `IsoApiTest` adds and removes the rows between resends.
 
+We checked every code against a public transcription of ISO's `ExternalStatusReason1Code`, and `DS02` against several more;
+ISO's own spreadsheet was not opened. `DS02` is an order that an authorised user has cancelled, and `AM01` an amount of
+zero. `AM22` also concerns a zero amount, but only where the scheme allows one.
+
 ## What goes into a derived id
 
 Anything that is hashed and differs in a resend makes a second payment. Anything that is left out can only make a
 conflict, which pays nothing. So the amount and the times stay out. The position in the message stays out too, so that
 a resend of part of a message keeps its ids; only transactions with all identifiers alike are counted off. `MsgId` is in,
-because a `TxId` such as the samples' `TX-001` cannot be trusted to be unique for longer than its message.
+because a `TxId` such as the samples' `TX-001` cannot be trusted to be unique for longer than its message. Saving one message
+again with decomposed accents, or with a no-break space, gave another id and so would have paid twice. The identifiers are
+now normalised first.
 
 ## Reading
 

@@ -41,7 +41,7 @@ public final class CancelCommand implements Subcommand {
                 .put("id", Spellings.id(id).toString());
         try (var http = new ClusterHttp(cluster)) {
             var answer = new BankGateway(cluster, http, bank)
-                    .sendOperations(List.of(cancel), Duration.ofSeconds(15))
+                    .send(BankGateway.Body.ofOperations(List.of(cancel)), Duration.ofSeconds(15))
                     .getFirst();
             if (!answer.isCertified())
                 throw new CommandFailure(answer.describe() + ": the id is not settled; try again");

@@ -16,6 +16,7 @@ import meridian.cli.csv.CsvOutput;
 import meridian.cli.payment.BankGateway;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Kind;
+import meridian.protocol.operation.Outcome;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,18 +34,19 @@ public final class DayCommand extends CommandGroup {
             @Option(names = "--bank", paramLabel = "BANK", description = "Whose gateway to ask.") @Nullable String bank)
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
+        JsonNode facts = facts(
+                cluster, bank != null ? bank : cluster.gateways().getFirst().bank());
+        new CsvOutput(Terminal.out(), "day", "supply", "time", "height")
+                .row(
+                        Json.integer(facts, "day"),
+                        Json.text(facts, "supply"),
+                        Instant.ofEpochMilli(Json.integer(facts, "time_ms")),
+                        Json.integer(facts, "as_of"));
+    }
+
+    private static JsonNode facts(Cluster cluster, String bank) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            var gateway = new BankGateway(
-                    cluster,
-                    http,
-                    bank != null ? bank : cluster.gateways().getFirst().bank());
-            JsonNode facts = Json.parse(gateway.get("/v1/ledger"));
-            new CsvOutput(Terminal.out(), "day", "supply", "time", "height")
-                    .row(
-                            Json.integer(facts, "day"),
-                            Json.text(facts, "supply"),
-                            Instant.ofEpochMilli(Json.integer(facts, "time_ms")),
-                            Json.integer(facts, "as_of"));
+            return Json.parse(new BankGateway(cluster, http, bank).get("/v1/ledger"));
         }
     }
 
@@ -59,7 +61,11 @@ public final class DayCommand extends CommandGroup {
                     List<String> banks)
             throws IOException, InterruptedException {
         ObjectNode json = sending.operation(Kind.CLOSE_DAY).put("day", day);
-        sending.send(banks.stream().map(bank -> new Request(bank, bank, json)));
+        // Every bank votes at closing time, and for most the others have been quicker.
+        boolean hasBegun = day >= 1 && day <= Json.integer(facts(sending.dir.open(), banks.getFirst()), "day");
+        sending.send(
+                banks.stream().map(bank -> new Request(bank, bank, json)),
+                answer -> answer.isApplied() || (hasBegun && answer.reason().equals(Outcome.WRONG_DAY.reason())));
     }
 
     @Command(name = "statement", description = "Print a closed day's balances, debits and credits, by account.")

@@ -17,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
 @AutoService(Subcommand.class)
 @Command(name = "pay-linked", description = "Make several transfers from one bank, of which all apply or none.")
 public final class PayLinkedCommand implements Subcommand {
+    private static final int MAX_LINKED = 4096;
+
     @Mixin
     Sending sending = new Sending();
 
@@ -27,7 +29,7 @@ public final class PayLinkedCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         int count = words.size() / 3;
         if (words.size() % 3 != 0) throw new CommandFailure("each transfer takes three words: FROM TO AMOUNT");
-        if (count > Sending.PER_REQUEST) throw new CommandFailure("at most " + Sending.PER_REQUEST + " can be linked");
+        if (count > MAX_LINKED) throw new CommandFailure("at most " + MAX_LINKED + " can be linked");
         String bank = Spellings.bankOf(sending.account(words.getFirst()));
         var requests = new ArrayList<Request>();
         for (int i = 0; i < count; i++) {

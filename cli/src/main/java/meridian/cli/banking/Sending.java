@@ -1,14 +1,19 @@
 package meridian.cli.banking;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import meridian.cli.Causes;
@@ -34,9 +39,6 @@ import tools.jackson.databind.node.ObjectNode;
 /// The options and the sending that every command here shares, as a picocli `@Mixin`. It prints a CSV row for each
 /// operation, and fails unless all of them applied.
 final class Sending {
-    /// Also the longest linked group, which must travel in one request.
-    static final int PER_REQUEST = 4096;
-
     /// One operation, for one bank's gateway.
     ///
     /// @param subject what it is about, for the output
@@ -59,6 +61,7 @@ final class Sending {
     int timeoutSeconds = 15;
 
     private @Nullable Spellings spellings;
+    private @Nullable UUID parsedId;
     private @Nullable CsvOutput out;
 
     String account(String text) throws IOException {
@@ -71,12 +74,17 @@ final class Sending {
 
     /// An operation whose id is the command's.
     ObjectNode operation(Kind kind) {
-        return operation(kind, Spellings.id(id));
+        return operation(kind, parsedId());
     }
 
     /// One of several, whose id follows from the command's and from a name that tells it from the others.
     ObjectNode operation(Kind kind, String name) {
-        return operation(kind, UUID.nameUUIDFromBytes((Spellings.id(id) + "/" + name).getBytes(UTF_8)));
+        return operation(kind, UUID.nameUUIDFromBytes((parsedId() + "/" + name).getBytes(UTF_8)));
+    }
+
+    private UUID parsedId() {
+        if (parsedId == null) parsedId = Spellings.id(id);
+        return parsedId;
     }
 
     private static ObjectNode operation(Kind kind, UUID operationId) {
@@ -89,20 +97,22 @@ final class Sending {
 
     /// Sends in order, and goes on past declines, but not past an operation that is left open.
     void send(Stream<Request> requests) throws IOException, InterruptedException {
+        send(requests, Answer::isApplied);
+    }
+
+    void send(Stream<Request> requests, Predicate<Answer> isSuccess) throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
-        var tally = new Tally();
+        var tally = new Tally(isSuccess);
         var progress = new Progress();
         try (var http = new ClusterHttp(cluster)) {
-            for (var windows =
-                            requests.gather(Gatherers.windowFixed(PER_REQUEST)).iterator();
-                    windows.hasNext(); ) {
-                List<Request> window = windows.next();
-                for (int start = 0, end; start < window.size(); start = end) {
-                    end = endOfBank(window, start);
-                    sendToOneBank(
-                            new BankGateway(cluster, http, window.get(start).bank), window.subList(start, end), tally);
-                }
+            var parcels = requests.gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
+                    .flatMap(window -> byBank(window).stream())
+                    .gather(Gatherers.mapConcurrent(2, Parcel::of))
+                    .iterator();
+            while (parcels.hasNext()) {
+                Parcel parcel = parcels.next();
+                sendToOneBank(new BankGateway(cluster, http, parcel.requests.getFirst().bank), parcel, tally);
                 progress.report(() -> tally.sent + " operations sent");
             }
             if (receiptFile != null) saveReceipt(cluster, http, tally, receiptFile);
@@ -113,6 +123,7 @@ final class Sending {
     }
 
     private static final class Tally {
+        final Predicate<Answer> isSuccess;
         long sent;
         long failed;
 
@@ -121,16 +132,31 @@ final class Sending {
 
         @Nullable
         Request lastCertified;
+
+        Tally(Predicate<Answer> isSuccess) {
+            this.isSuccess = isSuccess;
+        }
     }
 
-    private static int endOfBank(List<Request> requests, int start) {
-        int end = start + 1;
-        while (end < requests.size() && requests.get(end).bank.equals(requests.get(start).bank)) end++;
-        return end;
+    private record Parcel(List<Request> requests, BankGateway.Body body) {
+        static Parcel of(List<Request> requests) {
+            return new Parcel(
+                    requests,
+                    BankGateway.Body.ofOperations(
+                            requests.stream().map(Request::json).toList()));
+        }
     }
 
-    private void sendToOneBank(BankGateway gateway, List<Request> requests, Tally tally) throws InterruptedException {
-        List<Answer> answers = exchange(gateway, requests);
+    /// Each bank's keep their order.
+    private static Collection<List<Request>> byBank(List<Request> requests) {
+        return requests.stream()
+                .collect(groupingBy(Request::bank, LinkedHashMap::new, toList()))
+                .values();
+    }
+
+    private void sendToOneBank(BankGateway gateway, Parcel parcel, Tally tally) throws InterruptedException {
+        List<Request> requests = parcel.requests;
+        List<Answer> answers = exchange(gateway, parcel);
         if (out == null)
             out = new CsvOutput(Terminal.out(), "id", "kind", "subject", "status", "reason", "height", "index");
         for (int i = 0; i < requests.size(); i++) {
@@ -138,7 +164,7 @@ final class Sending {
             Answer answer = answers.get(i);
             String kind = Json.text(request.json, "kind");
             out.row(
-                    idOf(request),
+                    Json.text(request.json, "id"),
                     kind,
                     request.subject,
                     answer.status(),
@@ -147,7 +173,7 @@ final class Sending {
                     answer.index());
             tally.sent++;
             if (answer.isCertified()) tally.lastCertified = request;
-            if (!answer.isApplied() && tally.failed++ == 0) tally.firstFailure = answer;
+            if (!tally.isSuccess.test(answer) && tally.failed++ == 0) tally.firstFailure = answer;
         }
         for (Answer answer : answers) {
             if (answer.isOpen())
@@ -155,12 +181,11 @@ final class Sending {
         }
     }
 
-    private List<Answer> exchange(BankGateway gateway, List<Request> requests) throws InterruptedException {
+    private List<Answer> exchange(BankGateway gateway, Parcel parcel) throws InterruptedException {
         try {
-            return gateway.sendOperations(
-                    requests.stream().map(Request::json).toList(), Duration.ofSeconds(timeoutSeconds));
+            return gateway.send(parcel.body, Duration.ofSeconds(timeoutSeconds));
         } catch (ClusterHttp.Unanswered e) {
-            return Collections.nCopies(requests.size(), Answer.uncertified("pending", Causes.describe(e)));
+            return Collections.nCopies(parcel.requests.size(), Answer.uncertified("pending", Causes.describe(e)));
         }
     }
 

@@ -24,12 +24,25 @@ public final class CsvOutput {
     public void row(@Nullable Object... cells) {
         try {
             line.setLength(0);
-            for (int i = 0; i < cells.length; i++) FORMAT.print(defused(cells[i]), line, i == 0);
+            for (int i = 0; i < cells.length; i++) append(defused(cells[i]).toString(), i == 0);
             FORMAT.println(line);
             out.append(line);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// The library takes a lock for each cell, and most need none of its care.
+    private void append(String cell, boolean isFirst) throws IOException {
+        if (isFirst || !isPlain(cell)) FORMAT.print(cell, line, isFirst);
+        else line.append(',').append(cell);
+    }
+
+    private static boolean isPlain(String cell) {
+        for (int i = 0; i < cell.length(); i++) {
+            if (cell.charAt(i) <= ',') return false;
+        }
+        return true;
     }
 
     private static Object defused(@Nullable Object cell) {

@@ -1,7 +1,11 @@
 package meridian.cli.payment;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
 
 /// What became of a transfer.
 ///
@@ -17,13 +21,34 @@ public record Answer(
         return new Answer(status, reason, null, null, false);
     }
 
-    static Answer fromJson(JsonNode json) {
-        return new Answer(
-                json.path("status").asString("").intern(),
-                json.hasNonNull("reason") ? json.get("reason").asString() : "",
-                json.hasNonNull("height") ? json.get("height").asLong() : null,
-                json.hasNonNull("index") ? json.get("index").asLong() : null,
-                json.path("replayed").asBoolean(false));
+    /// Reads an array of outcomes. A tree of each would take longer to build than the ledger takes to apply it.
+    static List<Answer> readAll(byte[] array) {
+        var answers = new ArrayList<Answer>();
+        try (JsonParser json = JsonMapper.shared().createParser(array)) {
+            if (json.nextToken() != JsonToken.START_ARRAY) return answers;
+            while (json.nextToken() == JsonToken.START_OBJECT) answers.add(read(json));
+        }
+        return answers;
+    }
+
+    private static Answer read(JsonParser json) {
+        String status = "";
+        String reason = "";
+        Long height = null;
+        Long index = null;
+        boolean replayed = false;
+        for (String field; (field = json.nextName()) != null; ) {
+            if (json.nextToken() == JsonToken.VALUE_NULL) continue;
+            switch (field) {
+                case "status" -> status = json.getString().intern();
+                case "reason" -> reason = json.getString().intern();
+                case "height" -> height = json.getLongValue();
+                case "index" -> index = json.getLongValue();
+                case "replayed" -> replayed = json.getBooleanValue();
+                default -> json.skipChildren();
+            }
+        }
+        return new Answer(status, reason, height, index, replayed);
     }
 
     public boolean isApplied() {

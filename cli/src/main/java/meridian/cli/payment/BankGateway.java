@@ -14,6 +14,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// One bank's gateway, through its HTTP API.
 public final class BankGateway {
+    /// The gateway's limit is a little higher. Each request waits for the one before it, so fewer are faster.
+    public static final int MAX_PER_REQUEST = 16_384;
+
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration SLACK = Duration.ofSeconds(10);
 
@@ -25,28 +28,31 @@ public final class BankGateway {
         this.gateway = cluster.gatewayOf(bank).orElseThrow(() -> new CommandFailure("unknown bank " + bank));
     }
 
-    /// Returns an answer for each order, once all are certified or `wait` has passed.
-    ///
-    /// @throws ClusterHttp.Unanswered if the gateway is down, in which case the orders may still apply
+    /// A request's body, which can be made while an earlier request is being answered.
+    public record Body(String path, int count, byte[] json) {
+        public static Body ofTransfers(List<Order> orders) {
+            return new Body("/v1/transfers", orders.size(), JSON.writeValueAsBytes(orders));
+        }
+
+        public static Body ofOperations(List<? extends JsonNode> operations) {
+            return new Body("/v1/operations", operations.size(), JSON.writeValueAsBytes(operations));
+        }
+    }
+
     public List<Answer> send(List<Order> orders, Duration wait) throws InterruptedException {
-        return post("/v1/transfers", orders, wait);
+        return send(Body.ofTransfers(orders), wait);
     }
 
-    /// The same for operations of any kind.
-    public List<Answer> sendOperations(List<? extends JsonNode> operations, Duration wait) throws InterruptedException {
-        return post("/v1/operations", operations, wait);
-    }
-
-    private List<Answer> post(String path, List<?> orders, Duration wait) throws InterruptedException {
+    /// Returns an answer for each element, once all are certified or `wait` has passed.
+    ///
+    /// @throws ClusterHttp.Unanswered if the gateway is down, in which case they may still apply
+    public List<Answer> send(Body body, Duration wait) throws InterruptedException {
         HttpRequest.Builder request = ClusterHttp.request(
-                        gateway, path + "?timeout_ms=" + wait.toMillis(), wait.plus(SLACK))
-                .POST(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(orders)));
-        List<Answer> answers = JSON.readTree(http.exchange(gateway, request))
-                .valueStream()
-                .map(Answer::fromJson)
-                .toList();
-        if (answers.size() == orders.size()) return answers;
-        throw new CommandFailure(gateway + " answered " + answers.size() + " of " + orders.size() + " transfers");
+                        gateway, body.path + "?timeout_ms=" + wait.toMillis(), wait.plus(SLACK))
+                .POST(BodyPublishers.ofByteArray(body.json));
+        List<Answer> answers = Answer.readAll(http.exchange(gateway, request));
+        if (answers.size() == body.count) return answers;
+        throw new CommandFailure(gateway + " answered " + answers.size() + " of " + body.count + " transfers");
     }
 
     /// The file that `verify` checks.

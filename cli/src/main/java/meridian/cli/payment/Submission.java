@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import meridian.cli.Causes;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterHttp;
@@ -19,7 +20,9 @@ import meridian.cli.csv.Spellings;
 
 /// Sends a file's transfers: each paying bank's in the file's order, and the banks side by side.
 final class Submission {
-    private static final int CHUNK_SIZE = 5000;
+    /// Transfers in flight over all banks, which bounds what one gateway process holds for this command.
+    private static final int MAX_IN_FLIGHT = 150_000;
+
     private static final Duration WAIT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -49,7 +52,9 @@ final class Submission {
     List<Answer> run(Function<String, BankGateway> gateways) throws InterruptedException {
         List<Answer> result = prefill(NOT_SENT);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            linesByBank().forEach((bank, numbers) -> threads.execute(() -> sendAll(gateways, bank, numbers)));
+            Map<String, List<Integer>> byBank = linesByBank();
+            int chunkSize = Math.min(BankGateway.MAX_PER_REQUEST, MAX_IN_FLIGHT / Math.max(1, byBank.size()));
+            byBank.forEach((bank, numbers) -> threads.execute(() -> sendAll(gateways, bank, numbers, chunkSize)));
             threads.shutdown();
             while (!threads.awaitTermination(2, TimeUnit.SECONDS)) {
                 Terminal.note(answered.get() + " of " + lines.size() + " transfers are answered");
@@ -76,39 +81,53 @@ final class Submission {
         return byBank;
     }
 
-    private void sendAll(Function<String, BankGateway> gateways, String bank, List<Integer> numbers) {
+    private void sendAll(Function<String, BankGateway> gateways, String bank, List<Integer> numbers, int chunkSize) {
         try {
             BankGateway gateway = gateways.apply(bank);
-            for (int start = 0; start < numbers.size(); start += CHUNK_SIZE) {
-                if (!settle(gateway, numbers.subList(start, Math.min(start + CHUNK_SIZE, numbers.size())))) return;
+            var chunks = numbers.stream()
+                    .gather(Gatherers.windowFixed(chunkSize))
+                    .gather(Gatherers.mapConcurrent(2, this::chunkOf))
+                    .iterator();
+            while (chunks.hasNext()) {
+                if (!settle(gateway, chunks.next())) return;
             }
         } catch (InterruptedException | RuntimeException e) {
             Terminal.note(bank + ": " + Causes.describe(e));
         }
     }
 
+    private record Chunk(List<Integer> numbers, BankGateway.Body body) {}
+
+    private Chunk chunkOf(List<Integer> numbers) {
+        return new Chunk(
+                numbers,
+                BankGateway.Body.ofTransfers(
+                        numbers.stream().map(i -> lines.get(i).order()).toList()));
+    }
+
     /// Sends a chunk until none of it is open, so that the next one cannot overtake it.
-    private boolean settle(BankGateway gateway, List<Integer> chunk) throws InterruptedException {
-        List<Integer> open = chunk;
+    private boolean settle(BankGateway gateway, Chunk whole) throws InterruptedException {
+        Chunk chunk = whole;
         long progressNanos = System.nanoTime();
         while (true) {
-            List<Answer> got = attempt(gateway, open);
+            List<Integer> open = chunk.numbers;
+            List<Answer> got = attempt(gateway, chunk);
             for (int i = 0; i < open.size(); i++) answers[open.get(i)] = got.get(i);
             List<Integer> left = open.stream().filter(i -> answers[i].isOpen()).toList();
             answered.addAndGet(open.size() - left.size());
             if (left.isEmpty()) return true;
             if (left.size() < open.size()) progressNanos = System.nanoTime();
             if (System.nanoTime() - progressNanos > patience.toNanos()) return false;
-            open = left;
+            chunk = chunkOf(left);
             Thread.sleep(PAUSE);
         }
     }
 
-    private List<Answer> attempt(BankGateway gateway, List<Integer> numbers) throws InterruptedException {
+    private List<Answer> attempt(BankGateway gateway, Chunk chunk) throws InterruptedException {
         try {
-            return gateway.send(numbers.stream().map(i -> lines.get(i).order()).toList(), WAIT);
+            return gateway.send(chunk.body, WAIT);
         } catch (ClusterHttp.Unanswered e) {
-            return Collections.nCopies(numbers.size(), UNANSWERED);
+            return Collections.nCopies(chunk.numbers.size(), UNANSWERED);
         }
     }
 }

@@ -56,7 +56,10 @@ public record Stall(String reason, String detail, List<String> call) {
         Predicate<Member> unheard = member ->
                 seen.unreachable().containsKey(member.name()) || seen.silent().contains(member.name());
         if (others > 0 && absent.stream().filter(unheard).count() == others) {
-            return own("isolated", seen.name() + " reaches no member: " + explain(absent, seen), seen);
+            return own(
+                    "isolated",
+                    seen.name() + " reaches no member: " + explain(absent, seen) + whereToListen(absent, seen),
+                    seen);
         }
         if (absent.size() > committee.faults()) {
             String count = "%d of %d members take part and %d are needed; missing: "
@@ -70,6 +73,16 @@ public record Stall(String reason, String detail, List<String> call) {
         if (seen.ordering().fenced())
             return own("fenced", seen.name() + " lost its voting record and needs a quorum without it", seen);
         return withQuorum(seen, absent);
+    }
+
+    /// A member answers only on a connection of its own, so a node at the wrong address can call and hears nothing.
+    private static String whereToListen(List<Member> absent, Observation seen) {
+        Node self = seen.roster().node(seen.name());
+        boolean allTakeCalls =
+                absent.stream().noneMatch(member -> seen.unreachable().containsKey(member.name()));
+        return self != null && allTakeCalls
+                ? "; they take its calls, so check that they can reach it at " + self.address()
+                : "";
     }
 
     private static Stall withQuorum(Observation seen, List<Member> absent) {
