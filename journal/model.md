@@ -22,7 +22,7 @@ drops that assumption for one member: its guard is asked to sign anything in any
 
 ## What it showed
 
-No counter-example to the rules. All 24 removals of one rule are caught. Four things were not obvious beforehand:
+No counter-example to the rules. All 31 removals of one rule are caught. Four things were not obvious beforehand:
 
 - With more than f liars, finalizations can conflict without any ordering offence: the liars vote for blocks of
   different heights in one view, which an honest member does too. Only COMMITs convict then, and only because an honest
@@ -33,8 +33,19 @@ No counter-example to the rules. All 24 removals of one rule are caught. Four th
   also held, since an old disk lacks a suffix of the history. What breaks is keeping the last to *arrive*, because a
   liar can replay an old one. That became the removal `PEERS_KEEP_HIGHEST`.
 
+## The decision record
+
+`restart.pml` treats a COMMIT like any other statement, with a mark that is synced before it leaves. The code does less, to save a
+sync on every block: it syncs only a *decision*, while the block executes, and compares only heights when it signs. That
+was argued and not modelled, so `decision.pml` now models it, with any block of any tree offered as final.
+
+It holds, and each of its seven rules is needed. The least obvious is that the decision may only rise. After a restart a member
+executes its decided chain again from below; if that lowered the decision, one more crash would leave it free to take another
+branch, or fenced by its own COMMIT.
+
 ## Limits
 
 A rollback whose lost statements reached only liars is excused in the model: no check can see it, and it counts
 against f. In `restart.pml` the peers are one set of statements, so the count of 2f answers is not modelled. The
-handover model takes each epoch's single chain from the ordering model, and has one swap.
+handover model takes each epoch's single chain from the ordering model, and has one swap. The decision model has no state transfer: a member that loads a
+fetched state does not prove that this history holds its last COMMIT, which matters only beyond f liars.
