@@ -62,8 +62,9 @@ Seed 53658 (`6219246`), once in 100,000. A member stored blocks up to height 50 
 epoch that height 51 had opened. The block log's delayed sync then reported 50 as durable, which replaced the 66. A member enters
 an epoch only once its opening is durable, so it waited for the next block, and in a bare quorum that block needed its vote.
 
-The durable height that ordering knows now only rises. The seed is kept, but this bug has no scenario of its own yet, and the
-search was repeated after the fix and stopped for time at 99,579 seeds, with no failure.
+The durable height that ordering knows now only rises. Scenario:
+`StateTransferTest.aMemberThatStoresOldBlocksJustBeforeItLoadsALaterEpochsStateTakesItsSeat`. Its first two versions passed without the
+fix: the member took its seat before the late sync, and then a second transfer rescued it. The third fails without the fix.
 
 ### One slow clock in a bare quorum stalled every view
 
@@ -109,8 +110,9 @@ without the opening balances never got a state. A block with its parent's time n
 |---|---|---|
 | 494 | The checker wanted a PROPOSE for each block that got a NOTARIZE. The leader's signature on a descendant in the same view is enough | It accepts that, and nothing else |
 | 912 and three more | A liar's COMMIT first appeared inside a handover, where the checker did not look, so it took a true certificate for a false one | It reads handovers too |
-| 8750 and 18 more in 30,000 | A gateway was killed during its takeover. Its opening reached a leader later and superseded the live writer, as designed, after the run had stopped playing the bank's operator | The operator takes over again at any time |
-| 10307 | A node wiped five times in ten seconds met the limit on fresh voting keys, which lifts with ledger time, while two of four clocks held that still | Clocks are set alike before the last stage |
+| 8750 and 18 more in 30,000 | A gateway was killed during its takeover. Its opening reached a leader later and superseded the live writer, as designed, after the run had stopped playing the bank's operator | The operator takes over again, but only once, and only if there was a rival |
+| 10307 | A node wiped five times in ten seconds met the limit on fresh voting keys, which lifts with ledger time, while two of four clocks held that still | Clocks are set alike in the last stage, but only after nodes have caught up and only if one has met that limit |
+| 121 and 1940 | The drill `slander` was not given its identity key, and was aimed at a node that joined after the genesis, which it does not know | It gets the key and a founding member |
 | Swaps | The simulated network did not deliver a node's messages to itself, as the real one does, so four members could not replace one of them | Delivered |
 | Mutants | Two removals seemed caught by seed 198, which failed without them too | The script runs the seed again without the removal |
 | `simulate` | A seed that could not be set up ended its thread, and the command reported the few seeds that had passed | It counts as a failure |
@@ -118,6 +120,16 @@ without the opening balances never got a state. A block with its parent's time n
 
 Seed 8750 shows a real hazard for a bank: a takeover that was abandoned can still unseat the writer later, which then
 answers `pending` until it is told to take over again.
+
+A later review found the first fixes for seeds 8750 and 10307 too generous. They let a writer stand down any number of times for no
+reason, and no longer made nodes catch up under wrong clocks. The table shows what they are now.
+
+## Found by fuzzing
+
+| Input | Was | Now |
+|---|---|---|
+| A backup's list that is not UTF-8 | A stack trace | A refusal that names the backup |
+| `cluster.json` with a field missing, or a path that the system cannot hold | A stack trace, in whichever command first used the field | Refused when it is opened |
 
 ## Missed by the search
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.protocol.roster.Roster;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Drills;
 import meridian.testkit.simulation.Consortium;
@@ -17,7 +18,12 @@ final class Liars {
 
     static void drill(Stage stage) {
         String bank = stage.dice.pick(stage.consortium.banks()).toString();
-        String member = stage.dice.pick(stage.consortium.members()).name();
+        // An adversary knows only the founding roster.
+        Roster founding = stage.consortium.genesis().roster();
+        String member = stage.dice.pick(stage.consortium.members().stream()
+                .map(SimNode::name)
+                .filter(name -> founding.node(name) != null)
+                .toList());
         String drill = stage.dice.pick(List.of(
                 "equivocate",
                 "equivocate",

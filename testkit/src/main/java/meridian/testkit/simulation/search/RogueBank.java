@@ -3,6 +3,7 @@ package meridian.testkit.simulation.search;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import meridian.protocol.chain.Batch;
@@ -12,6 +13,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.Reference;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimNode;
@@ -22,6 +24,14 @@ import meridian.testkit.simulation.machine.Dice;
 final class RogueBank {
     private static final int HONEST_BANKS_LEFT = 2;
 
+    private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
+
+    /// Only large batches fill a leader's window, and they are costly to simulate.
+    private static final double SHARE_WITH_LARGE_BATCHES = 0.1;
+
+    private static final int LARGE_BATCH_TRANSFERS = 3000;
+
+    private final int mostTransfers;
     private final Consortium consortium;
     private final Dice dice;
     private final RogueGateway gateway;
@@ -31,6 +41,7 @@ final class RogueBank {
     private RogueBank(Consortium consortium, Dice dice) {
         this.consortium = consortium;
         this.dice = dice;
+        this.mostTransfers = dice.chance(SHARE_WITH_LARGE_BATCHES) ? LARGE_BATCH_TRANSFERS : 1;
         this.gateway = consortium.turnRogue(consortium.banks().getLast());
     }
 
@@ -65,8 +76,13 @@ final class RogueBank {
                 new UUID(0, dice.nextInt(10)),
                 new AccountId(bank, 1),
                 new AccountId(dice.nextInt(5), 2),
-                dice.scale(1, 500));
-        return Batch.after(after, domain, gateway.key(), bank, Operations.pack(bank, List.of(transfer)), 1);
+                dice.scale(1, 500),
+                Operation.NO_DEADLINE,
+                LONG_REFERENCE,
+                false);
+        int count = 1 + dice.nextInt(mostTransfers);
+        return Batch.after(
+                after, domain, gateway.key(), bank, Operations.pack(bank, Collections.nCopies(count, transfer)), count);
     }
 
     private Hash randomHash() {
