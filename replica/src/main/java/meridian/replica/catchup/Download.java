@@ -1,14 +1,14 @@
 package meridian.replica.catchup;
 
-import static meridian.protocol.wire.MalformedException.require;
-
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import meridian.protocol.committee.Peer;
 import meridian.replica.ledger.Manifest;
+import meridian.replica.ledger.Parallel;
 import meridian.replica.storage.SnapshotFile;
 
 /// One snapshot on its way to disk: which chunks are there, and who has been asked for which.
@@ -20,10 +20,13 @@ final class Download {
 
     private record Request(Peer.Node peer, int index, long nanos) {}
 
+    private record Arrival(Peer.Node peer, int index, byte[] bytes) {}
+
     private final Manifest manifest;
     private final SnapshotFile file;
     private final BitSet missing = new BitSet();
     private final List<Request> open = new ArrayList<>();
+    private final List<Arrival> arrivals = new ArrayList<>();
 
     /// Keeps whichever chunks the file already has right.
     Download(Manifest manifest, SnapshotFile file) {
@@ -64,15 +67,34 @@ final class Download {
         return indexes;
     }
 
-    /// Stores a chunk that is missing.
-    ///
-    /// @throws meridian.protocol.wire.MalformedException if it is not the manifest's chunk of that index
-    void accept(Peer.Node from, int index, byte[] bytes) {
-        open.removeIf(request -> request.peer().equals(from) && request.index() == index);
-        if (!missing.get(index)) return;
-        require(manifest.isChunk(index, bytes), "a chunk does not match the certified state");
-        file.add(index, bytes);
-        missing.clear(index);
+    /// Takes a chunk as it came, for [#checkArrivals], and says whether it is the first since that ran.
+    boolean arrived(Peer.Node from, int index, byte[] bytes) {
+        arrivals.add(new Arrival(from, index, bytes));
+        return arrivals.size() == 1;
+    }
+
+    /// Checks the arrivals together, since one core hashes slower than several peers send, and stores those that were
+    /// missing. Returns the peers that sent a wrong one.
+    List<Peer.Node> checkArrivals(Parallel parallel) {
+        var isWrong = new boolean[arrivals.size()];
+        parallel.run(isWrong.length, i -> {
+            Arrival chunk = arrivals.get(i);
+            isWrong[i] = missing.get(chunk.index()) && !manifest.isChunk(chunk.index(), chunk.bytes());
+        });
+        var liars = new LinkedHashSet<Peer.Node>();
+        for (int i = 0; i < isWrong.length; i++) {
+            if (isWrong[i]) liars.add(arrivals.get(i).peer());
+            else store(arrivals.get(i));
+        }
+        arrivals.clear();
+        return List.copyOf(liars);
+    }
+
+    private void store(Arrival chunk) {
+        open.removeIf(request -> request.peer().equals(chunk.peer()) && request.index() == chunk.index());
+        if (!missing.get(chunk.index())) return;
+        file.add(chunk.index(), chunk.bytes());
+        missing.clear(chunk.index());
     }
 
     /// The peers that have left a request unanswered since before this time.

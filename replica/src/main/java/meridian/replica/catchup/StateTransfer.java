@@ -87,11 +87,14 @@ final class StateTransfer {
     void onChunk(Peer.Node from, Chunk chunk) {
         Download current = download;
         if (current == null || current.height() != chunk.height() || !shunned.mayRetry(from)) return;
-        try {
-            current.accept(from, chunk.index(), chunk.content().array());
-        } catch (MalformedException e) {
-            shunned.forLie(from, e);
-            current.withdrawFrom(from);
+        if (current.arrived(from, chunk.index(), chunk.content().array())) loop.post(() -> checkArrivals(current));
+    }
+
+    private void checkArrivals(Download current) {
+        if (!current.equals(download)) return;
+        for (Peer.Node liar : current.checkArrivals(context.platform()::parallel)) {
+            shunned.forLie(liar, new MalformedException("a chunk does not match the certified state"));
+            current.withdrawFrom(liar);
         }
         request(current);
     }
