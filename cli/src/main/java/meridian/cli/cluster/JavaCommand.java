@@ -40,11 +40,12 @@ final class JavaCommand {
         return words;
     }
 
-    /// Runs a class of the product.
-    static List<String> product(List<String> flags, String main, Object argument) throws IOException {
+    /// A JVM with the product's class path.
+    static List<String> product(List<String> flags, String... mainAndArguments) throws IOException {
         var words = new ArrayList<>(List.of(JAVA));
         words.addAll(flags);
-        words.addAll(List.of("-cp", classPath("product"), main, argument.toString()));
+        words.addAll(List.of("-cp", classPath("product")));
+        words.addAll(List.of(mainAndArguments));
         return words;
     }
 

@@ -1,6 +1,5 @@
 package meridian.cli.cluster;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -54,17 +53,11 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         return flags;
     }
 
-    /// For the run that makes the start-up cache, whose objects must be laid out as in every JVM that reads it. With
-    /// the
-    /// vector module JDK 25 leaves the classes unlinked, and only such a cache suits JVMs both with it and without.
-    static List<String> training(Path cache) {
+    /// For making the start-up cache, whose objects must be laid out as in every JVM that reads it.
+    static List<String> forCache(String... more) {
         var flags = new ArrayList<>(COMMON);
         flags.addAll(List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:ActiveProcessorCount=2", NO_OPTIMISING_COMPILER));
-        flags.addAll(List.of(VECTOR_MODULE, "-XX:AOTCacheOutput=" + cache));
-        // Machine code in the cache would tie it to this processor, and a virtual machine can be moved to another.
-        flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
-        // A record of this run's compilations would keep the same methods from the optimising compiler for good.
-        flags.add("-XX:-AOTRecordTraining");
+        flags.addAll(List.of(more));
         return flags;
     }
 

@@ -19,7 +19,7 @@ import meridian.cli.Terminal;
 import meridian.transport.process.SecretFiles;
 import org.apache.commons.io.file.PathUtils;
 
-/// The JDK's ahead-of-time cache for this build: the classes that a training run used, parsed and verified.
+/// A class data archive for this build: the classes and lambdas that a training run used, parsed and verified.
 ///
 /// Nothing needs it. The launcher names the file after the jars and the JDK, so an upgrade finds none, and a JVM
 /// starts without one that is damaged or does not suit its flags.
@@ -37,8 +37,8 @@ public record StartupCache(Path file) {
     /// For a JVM that is about to start.
     List<String> flags() {
         if (!exists()) return List.of();
-        // The JVM reports each part of a cache that it does without as an error.
-        return List.of("-XX:AOTCache=" + file, "-XX:+VerifySharedSpaces", "-Xlog:aot*=off,cds*=off");
+        // The JVM reports as an error that it cannot share its module graph beside the vector module.
+        return List.of("-XX:SharedArchiveFile=" + file, "-XX:+VerifySharedSpaces", "-Xlog:aot*=off,cds*=off");
     }
 
     /// For a first start, which nobody is timing.
@@ -78,21 +78,34 @@ public record StartupCache(Path file) {
         return file;
     }
 
-    private Path train(Path work) throws IOException, InterruptedException {
+    private static Path train(Path work) throws IOException, InterruptedException {
+        Path classes = work.resolve("classes");
         Path made = work.resolve("cache");
+        run(
+                work,
+                JavaCommand.product(
+                        JvmFlags.forCache("-XX:DumpLoadedClassList=" + classes),
+                        TRAINING_MAIN,
+                        work.resolve("ledger").toString()));
+        run(
+                work,
+                JavaCommand.product(JvmFlags.forCache(
+                        "-Xshare:dump", "-XX:SharedClassListFile=" + classes, "-XX:SharedArchiveFile=" + made)));
+        return made;
+    }
+
+    private static void run(Path work, List<String> command) throws IOException, InterruptedException {
         Path log = work.resolve("log");
-        List<String> command = JavaCommand.product(JvmFlags.training(made), TRAINING_MAIN, work.resolve("ledger"));
-        Process training = new ProcessBuilder(command)
+        Process step = new ProcessBuilder(command)
                 .directory(work.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
         try {
-            if (training.waitFor(PATIENCE) && training.exitValue() == 0 && Files.exists(made)) return made;
-            throw new CommandFailure("the training run failed; see " + log);
+            if (!step.waitFor(PATIENCE) || step.exitValue() != 0)
+                throw new CommandFailure("the cache could not be made; see " + log);
         } finally {
-            training.descendants().forEach(ProcessHandle::destroyForcibly);
-            training.destroyForcibly();
+            step.destroyForcibly();
         }
     }
 
@@ -101,7 +114,7 @@ public record StartupCache(Path file) {
         try (var content = FileChannel.open(made)) {
             content.force(true);
         }
-        try (var older = Files.newDirectoryStream(file.getParent(), "meridian-*.aot")) {
+        try (var older = Files.newDirectoryStream(file.getParent(), "meridian-*")) {
             for (Path cache : older) Files.delete(cache);
         }
         Files.move(made, file, ATOMIC_MOVE);

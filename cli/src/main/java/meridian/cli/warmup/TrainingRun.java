@@ -38,7 +38,7 @@ import meridian.transport.process.JsonLog;
 import meridian.transport.process.Preload;
 
 /// A throwaway ledger inside one JVM, on loopback, that does what real processes do just after they start: take load,
-/// lose the leader, replay a log and answer commands. The JVM records the classes that it needed.
+/// lose the leader, replay a log and answer commands. The JVM lists the classes that it needed.
 public final class TrainingRun {
     private static final int BANKS = 5;
     private static final int ACCOUNTS_PER_BANK = 1000;
@@ -57,7 +57,7 @@ public final class TrainingRun {
         this.cluster = cluster;
     }
 
-    /// The one argument is a folder to create. The JVM writes its record only at an orderly exit.
+    /// The one argument is a folder to create.
     public static void main(String[] arguments) throws Exception {
         JsonLog.install("training");
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 @DisabledIfSystemProperty(named = "java.vendor", matches = "Oracle.*", disabledReason = "with ZGC there is no cache")
 class StartupCacheTest {
     /// Makes the JVM stop if it cannot use its cache.
-    private static final String INSIST = "-XX:AOTMode=on";
+    private static final String INSIST = "-Xshare:on";
 
     @Test
     void aSoundCacheIsUsedAndADamagedOneChangesNothing(@TempDir Path other) throws Exception {
