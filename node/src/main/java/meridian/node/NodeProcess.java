@@ -22,7 +22,6 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
 import meridian.replica.consensus.OrderingSettings;
-import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
 import meridian.transport.http.HttpLimits;
@@ -104,7 +103,7 @@ public final class NodeProcess implements AutoCloseable {
                 identity,
                 this::openingBalances,
                 OrderingSettings.DEFAULT,
-                FollowerSettings.defaults().withStorage(settings.storage()));
+                settings.follower());
     }
 
     private Address listenAddress() {

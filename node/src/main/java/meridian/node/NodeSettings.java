@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.follower.FollowerSettings;
 import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
 import meridian.transport.http.HttpSettings;
@@ -25,10 +26,10 @@ public record NodeSettings(
         @Nullable Address listen,
         HttpSettings http,
         @Nullable Path tokenFile,
-        StorageSettings storage) {
+        FollowerSettings follower) {
     private static final String FORMAT = "meridian-node/1";
 
-    /// With the default retention.
+    /// With the default retention and snapshots.
     public NodeSettings(
             String name,
             Path genesis,
@@ -38,11 +39,11 @@ public record NodeSettings(
             @Nullable Address listen,
             HttpSettings http,
             @Nullable Path tokenFile) {
-        this(name, genesis, openingBalances, identityKey, data, listen, http, tokenFile, StorageSettings.defaults());
+        this(name, genesis, openingBalances, identityKey, data, listen, http, tokenFile, FollowerSettings.defaults());
     }
 
     public NodeSettings withData(Path folder) {
-        return new NodeSettings(name, genesis, openingBalances, identityKey, folder, listen, http, tokenFile, storage);
+        return new NodeSettings(name, genesis, openingBalances, identityKey, folder, listen, http, tokenFile, follower);
     }
 
     /// Every path in the result is absolute.
@@ -63,7 +64,8 @@ public record NodeSettings(
                 "http",
                 "token_file",
                 "retention",
-                "tail_bytes");
+                "tail_bytes",
+                "snapshot_operations");
         return new NodeSettings(
                 Json.text(json, "name"),
                 file.path(json, "genesis"),
@@ -73,7 +75,14 @@ public record NodeSettings(
                 Json.optional(json, "listen", Address::parse),
                 HttpSettings.fromJson(Json.child(json, "http"), file),
                 file.optionalPath(json, "token_file"),
-                storageIn(json));
+                followerIn(json).withStorage(storageIn(json)));
+    }
+
+    private static FollowerSettings followerIn(JsonNode json) {
+        FollowerSettings defaults = FollowerSettings.defaults();
+        if (!json.has("snapshot_operations")) return defaults;
+        int operations = Json.integer(json, "snapshot_operations", 1000, 100_000_000);
+        return defaults.withSizes(operations, defaults.chunkLevel(), defaults.replyBytes());
     }
 
     private static StorageSettings storageIn(JsonNode json) {
@@ -97,6 +106,10 @@ public record NodeSettings(
         if (listen != null) json.put("listen", listen.toString());
         json.set("http", http.toJson());
         if (tokenFile != null) json.put("token_file", tokenFile.toString());
+        if (follower.snapshotWork() != FollowerSettings.defaults().snapshotWork()) {
+            json.put("snapshot_operations", follower.snapshotWork());
+        }
+        StorageSettings storage = follower.storage();
         json.put("retention", Json.nameOf(storage.retention())).put("tail_bytes", storage.tailBytes());
 
         return Json.toBytes(json);

@@ -1,5 +1,6 @@
 package meridian.testkit.live;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -54,7 +55,7 @@ class CompatibilityTest {
                 if (Files.isDirectory(entry)) {
                     SecretFiles.createFolder(copy);
                 } else {
-                    SecretFiles.create(copy, "");
+                    Files.createFile(copy, SecretFiles.ownerOnly());
                     Files.write(copy, Files.readAllBytes(entry));
                 }
             }
@@ -89,6 +90,42 @@ class CompatibilityTest {
 
         Files.writeString(proof, Files.readString(proof).replace(kind + "/1", kind + "/2"));
         verify(proof).failedWith("its version is unknown");
+    }
+
+    /// `{}` stands for the folder of the archive. A command that can go no further here says why in `outcome`.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        cluster/genesis.json | genesis/1 | verify {}/receipt.json --genesis {}/cluster/genesis.json | applied
+        cluster/roster.json | roster/1 | submit --dry-run {}/transfers.csv --dir {}/cluster | valid
+        cluster/opening.balances | opening/1 | audit --node core-1 --dir {}/cluster | are sound
+        cluster/core-1/settings.json | node/1 | node check-backup core-1 {}/node --dir {}/cluster | the state at height
+        node/backup.txt | node-backup/1 | node check-backup core-1 {}/node --dir {}/cluster | the state at height
+        cluster/banks/B01/governance.key | key/1 | approve {}/proposal.json --bank B01 --dir {}/cluster | proposal.json
+        proposal.json | proposal/1 | approve {}/proposal.json --bank B01 --dir {}/cluster | proposal.json
+        Oak/Oak.bank.json | bank/1 | propose admit {}/Oak/Oak.bank.json --out {}/new.json --dir {}/cluster | admit Oak
+        Oak/Oak.endorsement.json | endorsement/1 | genesis accept {}/Oak/Oak.endorsement.json --dir {}/Oak | is ready
+        restart.json | restart/1 | restart sign {}/restart.json --dir {}/cluster | must first run
+        reports/B01.report.json | restart-report/1 | restart plan {}/reports/B01.report.json --dir {}/cluster | too few reports
+        """)
+    void aFileOfTheFirstReleaseIsReadAndOneOfANewerVersionIsRefused(
+            String name, String format, String command, String outcome) throws Exception {
+        Object[] words = command.replace("{}", dir.toString()).split(" ", -1);
+        Path file = dir.resolve(name);
+        String recorded = Files.readString(file, ISO_8859_1);
+        Files.writeString(
+                file, recorded.replace("meridian-" + format, "meridian-" + format.replace('1', '2')), ISO_8859_1);
+        Launcher.run(words).failedWith("meridian-" + format);
+
+        Files.writeString(file, recorded, ISO_8859_1);
+        Result read = Launcher.run(words);
+        assertTrue((read.out() + read.err()).contains(outcome), read::toString);
+    }
+
+    @Test
+    void aGatewaysBackupOfTheFirstReleaseIsSound() throws Exception {
+        String found = Launcher.run("gateway", "check-backup", "B01", dir.resolve("gateway"), "--dir", cluster.dir())
+                .succeeded();
+        assertTrue(found.contains("holds 2 ids"), found);
     }
 
     @Test

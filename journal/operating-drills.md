@@ -1,0 +1,46 @@
+# What running the manual found
+
+The ceremonies and governance had unit tests and one live test with four banks. We wrote two drills that use only the
+commands of `docs/operations.md`, in a folder for each bank, and went through the rest by hand.
+
+## A bank that joined was only half known
+
+`submit` checked a file's banks against the genesis, so every row that paid a later bank was `invalid`. A gateway built its
+ISO directory from the roster that it started with: after a restart it would reject a pacs.008 to the new bank with
+`CNOR`, or refuse to start if `directory.csv` named it.
+
+| Option | Why not |
+|---|---|
+| Have every bank refresh `roster.json` after each admission | Thirty manual steps, and a forgotten one rejects payments |
+| Let the gateway judge the bank, and drop the check in `submit` | `--dry-run` would no longer say what the ledger cannot take |
+| **Keep banks by name in the directory, and resolve them against the live roster; `submit` asks its own nodes** | Chosen |
+
+## The restart ceremony could not follow a fork
+
+The manual said to leave out the reports of the other branch. But a plan needs reports from more than two thirds of all
+banks, and a bank signs only a plan that holds its own report. With the honest banks split, neither branch has that many.
+
+| Option | Why not |
+|---|---|
+| Let the plan ignore conflicting reports | A bank would sign away its certificates without having said so |
+| A lower threshold after a fork | Both branches could restart |
+| **A bank reports again, with nothing: `--abandon-branch`** | Chosen. It is that bank's own act, and its data is kept as a record |
+
+The default committee also seated the cheats: a halt comes before the ledger can convict them, so the roster still showed
+them in good standing. The plan now consults the node's proofs, both when it is drawn up and when it is signed.
+
+## A spare gateway's keys
+
+A rotation revoked the old key at once, which cut off a spare on another machine. Sending the private key to the spare
+over HTTP would have made the bank's token as strong as its keys. `--keep-old` leaves both keys in force until the bank
+has copied the file.
+
+## Smaller things
+
+- There was no way to stop one process, which a rolling restart needs.
+- `bank move` left the node listening on its old port. Peers redial as soon as they execute the act, so the node may never
+  hear of it; it now switches on trial and goes back on failure, as a key rotation does.
+- `day close` failed for every bank that voted after the threshold, and `day positions` failed in a real bank's folder,
+  whose one position does not sum to zero.
+- A node that stopped at a switch of rules showed only as `DOWN`, and one at the wrong address blamed the others' silence.
+- The directory had a CSV reader of its own, which took only commas.
