@@ -7,7 +7,8 @@ import meridian.protocol.chain.Limits;
 ///
 /// @param spare follow the bank's chain, and write only after being told to take over
 /// @param maxBatchOperations only a linked group makes a batch longer
-/// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once
+/// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once.
+///     It stretches up to threefold while the ledger is slow
 /// @param windowBatches how many batches may be signed and not yet certified
 /// @param maxQueuedOperations beyond this many waiting for the window or the index, writes are refused as overloaded
 /// @param resendAfter when no batch has been certified for this long, send them all again and ask what became of them

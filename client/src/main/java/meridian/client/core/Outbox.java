@@ -45,6 +45,7 @@ final class Outbox {
     private final Signer signer;
     private final SigningDomain domain;
     private final OpenIds ids;
+    private final BatchPace pace;
     private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
     private final ArrayDeque<Parcel> inFlight = new ArrayDeque<>();
     private final Map<Hash, Parcel> inFlightByHash = new HashMap<>();
@@ -68,6 +69,7 @@ final class Outbox {
         this.signer = signer;
         domain = environment.genesis().domain(environment.scheme());
         ids = new OpenIds(environment.random().nextLong());
+        pace = new BatchPace(settings.batchInterval().toNanos());
         nextSigningNanos = loop.nanoTime();
         landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
     }
@@ -140,12 +142,11 @@ final class Outbox {
             }
             queued.remove();
             queuedOperations -= next.count();
-            nextSigningNanos = loop.nanoTime() + settings.batchInterval().toNanos();
+            nextSigningNanos = loop.nanoTime() + pace.intervalNanos();
             var batch = Batch.after(signedHead, domain, signer, environment.bank(), next.seal(), next.count());
             signedHead = requireNonNull(signedHead.after(batch));
             send(next, batch);
-            if (settings.batchInterval().isPositive())
-                planFlush(settings.batchInterval().toNanos());
+            if (settings.batchInterval().isPositive()) planFlush(pace.intervalNanos());
         }
     }
 
@@ -165,6 +166,7 @@ final class Outbox {
         inFlightByHash.remove(parcel.batch().hash());
         inFlightBytes -= parcel.batch().sizeBytes();
         landedNanos = loop.nanoTime();
+        pace.certifiedAfter(landedNanos - parcel.signedNanos());
         if (sequenceOf(parcel) > resentThrough) resendScale = 1;
         progressed();
     }
@@ -233,7 +235,7 @@ final class Outbox {
     private void send(Parcel parcel, Batch batch) {
         environment.network().broadcast(nodes.members(), new ClientMessage.Submit(batch));
         if (inFlight.isEmpty()) progressed();
-        parcel.signed(batch);
+        parcel.signed(batch, loop.nanoTime());
         inFlight.add(parcel);
         inFlightByHash.put(batch.hash(), parcel);
         inFlightBytes += batch.sizeBytes();

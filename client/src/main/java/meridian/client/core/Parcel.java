@@ -38,6 +38,7 @@ final class Parcel {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final long begunNanos;
+    private long signedNanos;
     private final List<Run> runs = new ArrayList<>(2);
     private int pruneAtRuns = 64;
     private byte[] operations;
@@ -96,7 +97,12 @@ final class Parcel {
         return operations;
     }
 
-    void signed(Batch signed) {
+    long signedNanos() {
+        return signedNanos;
+    }
+
+    void signed(Batch signed, long nowNanos) {
+        signedNanos = nowNanos;
         batch = signed;
     }
 

@@ -21,6 +21,9 @@ final class BlockServer {
     private static final int GUESTS_OF_A_MEMBER = 1;
     private static final int GUESTS_OF_A_FOLLOWER = 4;
 
+    /// Watchers can wait for larger rounds, and each round wakes five of their threads.
+    private static final int PAUSES_FOR_WATCHERS = 4;
+
     private record Asker(Peer.Node peer, boolean follows) {}
 
     private final Context context;
@@ -72,7 +75,9 @@ final class BlockServer {
         if (roundScheduled || held.isEmpty()) return;
         roundScheduled = true;
         long sinceNanos = loop.nanoTime() - lastRoundNanos;
-        loop.after(Math.max(0, context.settings().relayPause().toNanos() - sinceNanos), this::round);
+        boolean canWait = !context.isMember() && held.keySet().stream().noneMatch(context.tree()::mayVote);
+        long pauseNanos = context.settings().relayPause().toNanos() * (canWait ? PAUSES_FOR_WATCHERS : 1);
+        loop.after(Math.max(0, pauseNanos - sinceNanos), this::round);
     }
 
     private void round() {

@@ -14,7 +14,8 @@ import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps one lane to one node connected, from its first use. Retries hardly back off, because service must resume
+/// Keeps one lane to one node connected, from its first use until the node is forgotten.
+/// Retries hardly back off, because service must resume
 /// promptly after an outage of any length. Its state is confined to its outbox's thread.
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close.
 final class Dialler implements Connection.Owner {
@@ -33,7 +34,8 @@ final class Dialler implements Connection.Owner {
         IDLE,
         WAITING,
         DIALLING,
-        OPEN
+        OPEN,
+        HANGING_UP
     }
 
     private final Endpoint endpoint;
@@ -141,6 +143,23 @@ final class Dialler implements Connection.Owner {
         retryAtOnce = false;
         outbox.attach(opened);
         node.laneUp(lane);
+        hangUpWhenForgotten(opened);
+    }
+
+    private void hangUpWhenForgotten(Connection opened) {
+        Runnable check = () -> {
+            if (!opened.equals(connection)) return;
+            if (node.isForgotten() && !outbox.hasFrames()) hangUp(opened);
+            else hangUpWhenForgotten(opened);
+        };
+        outbox.thread().schedule(check, RemoteNode.FORGET_AFTER.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /// The receiver is not told, because the next message opens the lane again.
+    private void hangUp(Connection opened) {
+        state = State.HANGING_UP;
+        outbox.keepForNextConnection();
+        opened.close("closed: it is not in use");
     }
 
     @Override
@@ -151,7 +170,12 @@ final class Dialler implements Connection.Owner {
     @Override
     public void closed(Connection closed, String reason) {
         connection = null;
-        failed(reason);
+        if (state != State.HANGING_UP) {
+            failed(reason);
+            return;
+        }
+        state = State.IDLE;
+        if (outbox.hasFrames()) dial();
     }
 
     private void failed(String reason) {

@@ -2,6 +2,7 @@ package meridian.transport.network;
 
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.committee.Peer;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Our way to one node: a dialler for each lane. The node counts as connected while its votes lane is.
 final class RemoteNode {
+    static final Duration FORGET_AFTER = Duration.ofSeconds(10);
+
     private static final System.Logger LOG = System.getLogger(RemoteNode.class.getName());
 
     private final Endpoint endpoint;
@@ -17,6 +20,7 @@ final class RemoteNode {
     private final List<Dialler> lanes;
 
     private volatile @Nullable String problem;
+    private volatile long usedNanos = System.nanoTime();
 
     RemoteNode(Endpoint endpoint, Peer.Node peer) {
         this.endpoint = endpoint;
@@ -37,7 +41,19 @@ final class RemoteNode {
     }
 
     void send(Lane lane, ByteBuffer frame) {
+        if (!isUrgent()) usedNanos = System.nanoTime();
         lanes.get(lane.ordinal()).send(frame);
+    }
+
+    /// Whether its connections only cost pings. Everyone tries many watchers while searching for a source, and keeping
+    /// all those connections would make their number grow with the square of the nodes.
+    boolean isForgotten() {
+        return !isUrgent() && System.nanoTime() - usedNanos >= FORGET_AFTER.toNanos();
+    }
+
+    private boolean isUrgent() {
+        Directory directory = endpoint.directory();
+        return directory.isUrgent(peer) && directory.isUrgent(endpoint.hello().sender());
     }
 
     void open(Lane lane) {
@@ -47,8 +63,7 @@ final class RemoteNode {
     /// A new connection takes three round trips, so the lanes that a payment could wait for are opened early.
     void inUse() {
         open(Lane.VOTES);
-        Directory directory = endpoint.directory();
-        if (directory.isUrgent(peer) && directory.isUrgent(endpoint.hello().sender())) open(Lane.DATA);
+        if (isUrgent()) open(Lane.DATA);
     }
 
     void hurry() {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Limits;
@@ -16,6 +17,7 @@ import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.transport.FreePorts;
 import meridian.transport.loop.ThreadLoop;
@@ -50,6 +52,25 @@ class DeliveryTest {
             assertEquals(new Delivery(A, onVotesLane(i)), atB.next());
             assertEquals(new Delivery(A, onVotesLane(i)), atA.next());
         }
+    }
+
+    @Test
+    void anUnusedConnectionToAWatcherIsClosedAndTheNextMessageStillArrives() throws Exception {
+        Node b = sandbox.entry(B);
+        var watcher = new Node("b", 0, b.identityKey(), null, b.address(), false, false);
+        Roster old = sandbox.roster;
+        var roster = new Roster(old.banks(), List.of(sandbox.entry(A), watcher), old.committee(), old.parameters());
+        var a = sandbox.node(A, atA);
+        a.update(roster);
+        sandbox.node(B, atB).update(roster);
+        a.send(B, onVotesLane(1));
+        assertEquals(new Delivery(A, onVotesLane(1)), atB.next());
+
+        Sandbox.await("both have hung up", () -> a.connectionCount() == 0);
+        a.send(B, onVotesLane(2));
+
+        assertEquals(new Delivery(A, onVotesLane(2)), atB.next());
+        assertEquals(Map.of(), a.problems());
     }
 
     @Test

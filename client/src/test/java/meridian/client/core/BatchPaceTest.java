@@ -1,0 +1,31 @@
+package meridian.client.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+class BatchPaceTest {
+    private static final long MILLI = 1_000_000;
+
+    private final BatchPace pace = new BatchPace(6 * MILLI);
+
+    @Test
+    void neitherDistanceNorAChangeOfLeaderStretchesTheInterval() {
+        certify(1000, 50);
+        certify(50, 300);
+        assertEquals(6 * MILLI, pace.intervalNanos());
+    }
+
+    @Test
+    void aLastingDelayStretchesItWithinBoundsUntilItEnds() {
+        certify(1, 5);
+        certify(1000, 500);
+        assertEquals(18 * MILLI, pace.intervalNanos());
+        certify(1000, 10);
+        assertEquals(6 * MILLI, pace.intervalNanos());
+    }
+
+    private void certify(int batches, long millis) {
+        for (int i = 0; i < batches; i++) pace.certifiedAfter(millis * MILLI);
+    }
+}
