@@ -17,18 +17,19 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The approvals in a file that goes from bank to bank.
-final class Approvals {
+public final class Approvals {
     private Approvals() {}
 
     /// One for each bank, the later replacing the earlier.
-    static List<Approval> merged(Stream<Approval> approvals) {
+    public static List<Approval> merged(Stream<Approval> approvals) {
         var byBank = new TreeMap<String, Approval>();
         approvals.forEach(approval -> byBank.put(approval.bank(), approval));
         return List.copyOf(byBank.values());
     }
 
     /// Leaves out, with a note, those that do not count, so that one bad signature cannot hold up the rest.
-    static List<Approval> valid(List<Approval> approvals, Signable subject, Roster roster, SigningDomain domain) {
+    public static List<Approval> valid(
+            List<Approval> approvals, Signable subject, Roster roster, SigningDomain domain) {
         var valid = new ArrayList<Approval>();
         for (Approval approval : approvals) {
             try {
@@ -41,14 +42,14 @@ final class Approvals {
         return merged(valid.stream());
     }
 
-    static List<Approval> fromJson(JsonNode file) {
+    public static List<Approval> fromJson(JsonNode file) {
         return Json.list(file, "approvals", Roster.MAX_BANKS, json -> {
             Json.allowOnly(json, "bank", "signature");
             return new Approval(Json.text(json, "bank"), Json.parsed(json, "signature", Signature::fromHex));
         });
     }
 
-    static ObjectNode addTo(ObjectNode file, List<Approval> approvals) {
+    public static ObjectNode addTo(ObjectNode file, List<Approval> approvals) {
         var array = file.putArray("approvals");
         approvals.forEach(approval -> array.addObject()
                 .put("bank", approval.bank())

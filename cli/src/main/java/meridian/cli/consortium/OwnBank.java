@@ -19,10 +19,10 @@ import meridian.transport.process.KeyFile;
 import org.jspecify.annotations.Nullable;
 
 /// A bank whose private keys are in this folder.
-record OwnBank(Cluster cluster, String name, SigningDomain domain) {
+public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
     private static final Duration LIFE_OF_OWN_ACT = Duration.ofHours(1);
 
-    static OwnBank of(Cluster cluster, String name) throws IOException {
+    public static OwnBank of(Cluster cluster, String name) throws IOException {
         if (cluster.gatewayOf(name).isEmpty())
             throw new CommandFailure(cluster.dir() + " does not hold the keys of " + name);
         return new OwnBank(cluster, name, cluster.genesis().domain(Ed25519.SCHEME));
@@ -40,7 +40,7 @@ record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         return of(cluster, cluster.node(node).bank());
     }
 
-    Path folder() {
+    public Path folder() {
         return cluster.dir().resolve("banks", name);
     }
 
@@ -48,20 +48,20 @@ record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         return folder().resolve(Json.nameOf(kind) + ".key");
     }
 
-    Entry gateway() {
+    public Entry gateway() {
         return cluster.gatewayOf(name).orElseThrow();
     }
 
     /// The writer, and then its spares.
-    List<Entry> gateways() {
+    public List<Entry> gateways() {
         return cluster.gatewaysOf(name);
     }
 
-    List<Entry> nodes() {
+    public List<Entry> nodes() {
         return cluster.nodes().stream().filter(node -> node.bank().equals(name)).toList();
     }
 
-    Approval approve(Signable subject) {
+    public Approval approve(Signable subject) {
         return Approval.of(subject, name, KeyFile.read(keyFile(Change.KeyKind.GOVERNANCE)), domain);
     }
 

@@ -37,7 +37,7 @@ public final class OwnNodes implements AutoCloseable {
     private final SigningDomain domain;
     private final ClusterHttp http;
 
-    OwnNodes(Cluster cluster) throws IOException {
+    public OwnNodes(Cluster cluster) throws IOException {
         this.cluster = cluster;
         this.domain = cluster.genesis().domain(Ed25519.SCHEME);
         this.http = new ClusterHttp(cluster);
@@ -87,7 +87,7 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     /// Whether any node executes a block within two seconds, in which even an idle ledger makes several.
-    boolean seeProgress() throws InterruptedException {
+    public boolean seeProgress() throws InterruptedException {
         Optional<Reading> before = tryNewest();
         if (before.isEmpty()) return false;
         Thread.sleep(TIMEOUT);

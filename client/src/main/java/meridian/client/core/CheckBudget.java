@@ -4,30 +4,29 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.ForwardingScheme;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SignatureScheme;
-import meridian.protocol.crypto.Signer;
 
 /// Bounds the signature checks that each node can make a gateway do for nothing. It is the scheme that the loop
 /// checks with, so it sees every check, whatever message led to it.
 ///
 /// An honest member costs about one check a block, and never sends a bad signature.
-final class CheckBudget implements SignatureScheme {
+final class CheckBudget extends ForwardingScheme {
     private static final long CHECK_NANOS = 1_000_000_000 / 2000;
     private static final long BURST_NANOS = 2_000_000_000;
 
     /// How long a node is ignored after a bad signature, and at most for too many good ones.
     private static final long CUT_OFF_NANOS = 2_000_000_000;
 
-    private final SignatureScheme scheme;
     private final LongSupplier clockNanos;
     private final Map<Peer.Node, Long> spentUntilNanos = new HashMap<>();
     private int checks;
     private boolean sawForgery;
 
     CheckBudget(SignatureScheme scheme, LongSupplier clockNanos) {
-        this.scheme = scheme;
+        super(scheme);
         this.clockNanos = clockNanos;
     }
 
@@ -60,15 +59,5 @@ final class CheckBudget implements SignatureScheme {
         checks++;
         sawForgery |= !valid;
         return valid;
-    }
-
-    @Override
-    public Signer signer(byte[] seed) {
-        return scheme.signer(seed);
-    }
-
-    @Override
-    public boolean isValidKey(PublicKey key) {
-        return scheme.isValidKey(key);
     }
 }

@@ -1,10 +1,11 @@
-package meridian.cli.consortium;
+package meridian.cli.restart;
 
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.file.Path;
 import java.util.List;
 import meridian.cli.PublicFiles;
+import meridian.cli.consortium.Approvals;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Claims;
 import meridian.protocol.json.Json;
@@ -17,20 +18,20 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The two files of a restart ceremony. What they say in words is checked against what is signed.
-final class RestartFiles {
+public final class RestartFiles {
     private static final String REPORT = "meridian-restart-report/1";
     private static final String PLAN = "meridian-restart/1";
 
     /// A plan with the approvals that it has gathered.
-    record PlanFile(Plan plan, List<Approval> approvals) {}
+    public record PlanFile(Plan plan, List<Approval> approvals) {}
 
     private final Hash ledger;
 
-    RestartFiles(Hash ledger) {
+    public RestartFiles(Hash ledger) {
         this.ledger = ledger;
     }
 
-    Report.Signed readReport(Path file) {
+    public Report.Signed readReport(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = parse(bytes, REPORT);
             Report.Signed report = Reader.decode(Json.hex(json, "report"), Report.Signed::read);
@@ -39,7 +40,7 @@ final class RestartFiles {
         });
     }
 
-    PlanFile readPlan(Path file) {
+    public PlanFile readPlan(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = parse(bytes, PLAN);
             var plan = new PlanFile(Reader.decode(Json.hex(json, "plan"), Plan::read), Approvals.fromJson(json));
@@ -48,7 +49,7 @@ final class RestartFiles {
         });
     }
 
-    ObjectNode toJson(Report.Signed signed) {
+    public ObjectNode toJson(Report.Signed signed) {
         Report report = signed.report();
         var json = headed(REPORT)
                 .put("bank", report.bank())
@@ -59,7 +60,7 @@ final class RestartFiles {
         return json.put("report", new Bytes(signed.encoded()).toString());
     }
 
-    ObjectNode toJson(PlanFile file) {
+    public ObjectNode toJson(PlanFile file) {
         Plan plan = file.plan();
         var json = headed(PLAN)
                 .put("epoch", plan.order().epoch())

@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.cli.restart;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +8,7 @@ import java.util.Optional;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.consortium.OwnBank;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
 import org.jspecify.annotations.Nullable;

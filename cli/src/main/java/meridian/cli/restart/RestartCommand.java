@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.cli.restart;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
@@ -16,7 +16,10 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.Startup;
-import meridian.cli.consortium.RestartFiles.PlanFile;
+import meridian.cli.consortium.Approvals;
+import meridian.cli.consortium.OwnBank;
+import meridian.cli.consortium.OwnNodes;
+import meridian.cli.restart.RestartFiles.PlanFile;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;

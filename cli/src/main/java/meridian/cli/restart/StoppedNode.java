@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.cli.restart;
 
 import java.io.IOException;
 import java.nio.file.Files;

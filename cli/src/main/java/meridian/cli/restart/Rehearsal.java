@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.cli.restart;
 
 import static meridian.protocol.wire.MalformedException.require;
 

@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.cli.restart;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +17,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
+import meridian.cli.consortium.OwnBank;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.json.Json;
