@@ -70,6 +70,11 @@ class Deployment:
         status = self.status(name)
         return status is not None and status["catchup"]["current"] and status["certificate_age_ms"] < 500
 
+    def metric(self, name, metric):
+        """The sum over all its labels."""
+        lines = (self.get(self.nodes[name], "/metrics") or b"").decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+
     def peak_mb(self, name):
         lines = Path("/proc", self.pid(name), "status").read_text().splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024 // 1_000_000
@@ -95,7 +100,8 @@ class Cluster(Deployment):
 
     def __init__(self, folder, base_port, *options):
         self.folder = folder
-        self.run("up", "--accounts", ACCOUNTS, "--base-port", base_port, *options)
+        size = () if "--accounts" in options else ("--accounts", ACCOUNTS)
+        self.run("up", *size, "--base-port", base_port, *options)
         super().__init__(folder)
 
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// A watcher's check of every batch signature. The follower has already checked the certificate and executed the block
 /// again; this runs beside it, and holds it back only when too much is waiting.
 final class AuditLane {
-    private static final long MAX_WAITING_BYTES = 32 << 20;
+    private static final long MAX_WAITING_BYTES = 8 << 20;
 
     private final Executor loop;
     private final SigningDomain domain;
