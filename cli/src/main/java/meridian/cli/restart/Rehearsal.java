@@ -3,7 +3,6 @@ package meridian.cli.restart;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,7 +19,6 @@ import meridian.protocol.committee.Member;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
-import meridian.protocol.proof.StateSummary;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
@@ -155,20 +153,12 @@ final class Rehearsal {
     }
 
     private ProvenRoster provenRoster() {
-        var summary = new CompletableFuture<Optional<StateSummary>>();
-        follower.freeze(height(), Duration.ofSeconds(5), snapshot -> {
-            try (snapshot) {
-                summary.complete(Optional.ofNullable(snapshot)
-                        .map(frozen -> frozen.manifest().summary()));
-            }
-        });
-        Optional<StateSummary> state = node.await(summary, "read its state");
         Certificate<Commit> certificate = follower.blocks().holdings().newest();
-        if (state.isEmpty() || certificate == null || !certificate.statement().equals(base.commit())) {
+        if (certificate == null || !certificate.statement().equals(base.commit())) {
             throw new CommandFailure(
                     node.name() + " has no certificate for its last block: let it catch up, or name another --node");
         }
-        return new ProvenRoster(base.roster(), base.membership().recordsHash(), state.get(), certificate);
+        return new ProvenRoster(base.roster(), base.membership().recordsHash(), base.summary(), certificate);
     }
 
     private final class Events implements FollowerListener {

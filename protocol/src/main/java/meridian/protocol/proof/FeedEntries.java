@@ -16,6 +16,10 @@ public final class FeedEntries {
     @FunctionalInterface
     public interface Sink {
         void entry(int bank, byte[] bytes, int length);
+
+        default boolean wants(int bank) {
+            return true;
+        }
     }
 
     private static final int EVENT = 4;
@@ -87,7 +91,9 @@ public final class FeedEntries {
     private void addEndOfDay(long day, int banks) {
         begin(Event.DAY_CLOSED, 0, 0, day);
         entry.put(PAYEE, (byte) 0).putLong(ACCOUNT, 0).putLong(COUNTERPARTY, 0).putLong(BALANCE, 0);
-        for (int bank = 0; bank < banks; bank++) sink.entry(bank, entry.array(), length);
+        for (int bank = 0; bank < banks; bank++) {
+ if (sink.wants(bank)) sink.entry(bank, entry.array(), length);
+}
     }
 
     private FeedEntries describe(Event event, OperationCursor operation, byte[] packed) {
@@ -125,7 +131,9 @@ public final class FeedEntries {
 
     private void send(long accountKey, long counterpartyKey, boolean payee) {
         MalformedException.require(balances.remaining() >= Long.BYTES, "fewer balances than entries");
-        entry.put(PAYEE, (byte) (payee ? 1 : 0)).putLong(BALANCE, balances.getLong());
+        long balance = balances.getLong();
+        if (!sink.wants(AccountId.bankOf(accountKey))) return;
+        entry.put(PAYEE, (byte) (payee ? 1 : 0)).putLong(BALANCE, balance);
         entry.putLong(ACCOUNT, accountKey).putLong(COUNTERPARTY, counterpartyKey);
         sink.entry(AccountId.bankOf(accountKey), entry.array(), length);
     }

@@ -10,7 +10,7 @@ import meridian.protocol.wire.Writer;
 /// What a commit's state root is the hash of: everything that later execution depends on. With a certificate it
 /// also proves the supply and the business day.
 ///
-/// @param accounts the [StateTree] of [AccountLeaf]s with every balance
+/// @param accounts the [StateTree] of [AccountLeaf]s with every balance. Its hash is zero after some large blocks
 /// @param held the same, with the amounts that holds reserve
 /// @param settlements the outside references that have been issued or redeemed against
 /// @param banks the binary tree of [BankState]s

@@ -65,7 +65,8 @@ final class Pipeline {
         early.headMap(loaded.height(), true).clear();
         snapshotter.restored(loaded, snapshotWork);
         publish(loaded);
-        var restored = new Restored(loaded.commit(), loaded.heads(), loaded.membership(), follower.epochs());
+        var restored =
+                new Restored(loaded.commit(), loaded.summary(), loaded.heads(), loaded.membership(), follower.epochs());
         listeners.forEach(listener -> listener.restored(restored));
         if (anchor != null && anchor.earlier() == null) announce(anchor.certificate());
         durable(durableHeight);

@@ -81,11 +81,12 @@ public final class Reads implements Part {
             case Question.Balance(var accounts, long minHeight) -> {
                 if (accounts.stream().anyMatch(account -> account.bank() != bank)) asker.unavailable();
                 else
-                    read(
+                    read(new ProofRead(
                             asker,
                             minHeight,
+                            true,
                             at -> new Finding.Balance(
-                                    accounts.stream().map(at::proveAccount).toList()));
+                                    accounts.stream().map(at::proveAccount).toList())));
             }
             case Question.Members(long minHeight) ->
                 read(
@@ -99,7 +100,7 @@ public final class Reads implements Part {
     }
 
     private void read(Asker asker, long minHeight, Function<Ledger, Finding> prove) {
-        read(new ProofRead(asker, minHeight, prove));
+        read(new ProofRead(asker, minHeight, false, prove));
     }
 
     private void read(StateRead read) {
@@ -110,9 +111,11 @@ public final class Reads implements Part {
         private final Asker asker;
         private final long minHeight;
         private final Function<Ledger, Finding> prove;
+        private final boolean needsBalances;
         private @Nullable Finding finding;
 
-        ProofRead(Asker asker, long minHeight, Function<Ledger, Finding> prove) {
+        ProofRead(Asker asker, long minHeight, boolean needsBalances, Function<Ledger, Finding> prove) {
+            this.needsBalances = needsBalances;
             this.asker = asker;
             this.minHeight = minHeight;
             this.prove = prove;
@@ -121,6 +124,11 @@ public final class Reads implements Part {
         @Override
         public long minHeight() {
             return minHeight;
+        }
+
+        @Override
+        public boolean needsBalances() {
+            return needsBalances;
         }
 
         @Override

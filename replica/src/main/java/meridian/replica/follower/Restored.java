@@ -3,6 +3,7 @@ package meridian.replica.follower;
 import java.util.List;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.membership.MembershipState;
@@ -11,7 +12,8 @@ import meridian.replica.membership.MembershipState;
 ///
 /// @param heads each bank's chain head, by the bank's index
 /// @param epochs reaches the roster's committee, and perhaps later ones
-public record Restored(Commit commit, List<ChainHead> heads, MembershipState membership, EpochChain epochs) {
+public record Restored(
+        Commit commit, StateSummary summary, List<ChainHead> heads, MembershipState membership, EpochChain epochs) {
     public Roster roster() {
         return membership.roster();
     }

@@ -52,6 +52,7 @@ final class Snapshotter {
     }
 
     void executed(Ledger ledger, boolean catchingUp) {
+        if (!ledger.isRooted()) return;
         Roster roster = ledger.roster();
         Role role = requireNonNullElse(roster.roleOf(follower.name()), Role.WATCHER);
         boolean due = schedule.isDue(Work.of(ledger), ledger.commit().timeMillis(), role, placeIn(roster), catchingUp);

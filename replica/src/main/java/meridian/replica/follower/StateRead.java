@@ -7,6 +7,11 @@ import meridian.replica.ledger.Ledger;
 interface StateRead {
     long minHeight();
 
+    /// Whether it must wait for a height whose commit covers the balances.
+    default boolean needsBalances() {
+        return false;
+    }
+
     /// Whether there is something to report. A read that says no is taken anyway when its time is up.
     default boolean isWorthTaking(Ledger ledger) {
         return true;

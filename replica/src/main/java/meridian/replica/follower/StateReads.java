@@ -73,6 +73,7 @@ final class StateReads {
 
     private boolean tryTake(StateRead read, boolean lastChance) {
         if (ledger == null || ledger.height() < read.minHeight()) return false;
+        if (read.needsBalances() && !ledger.isRooted()) return false;
         if (!lastChance && !read.isWorthTaking(ledger)) return false;
         read.take(ledger);
         if (anchor != null && anchor.commit().height() == ledger.height()) read.certified(anchor);

@@ -1,4 +1,7 @@
 package meridian.replica.ledger;
+import static java.util.Objects.requireNonNull;
+import meridian.replica.ledger.tree.Rehash;
+import meridian.replica.ledger.rules.Table;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +27,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.rules.Banks;
 
-/// One block's passage through the state, in three steps: [#apply], [#seal] and [#prove].
+/// One block's passage through the state, in four steps: [#apply], [#hash], [#seal] and [#prove].
 final class BlockExecution {
     /// The hashed results, which need only a commit to be proofs.
     record Sealed(ResultsSummary summary, Merkle batchTree, FeedResults feeds) {}
@@ -33,6 +36,7 @@ final class BlockExecution {
     private static final int BYTES_PER_PART = 64_000;
 
     private static final int MAX_PARTS = 32;
+    private static final int FEED_SHARES = 4;
 
     private final State state;
     private final Banks banks;
@@ -67,11 +71,24 @@ final class BlockExecution {
         effects = state.rules().endBlock(roster, block.header().timeMillis());
     }
 
-    /// Extends the banks' feeds and hashes the results. It touches no account, so those may be hashed meanwhile.
+    /// Digests the feed entries and, if asked, hashes the changed accounts. A large block's parts run on several cores.
+    void hash(Parallel parallel, FeedDigests digests, boolean withAccounts) {
+        digests.cover(banks.size());
+        Rehash rehash = withAccounts ? state.tree(Table.ACCOUNTS).beginRehash() : null;
+        int treeParts = rehash == null ? 0 : rehash.parts();
+        // Each share reads the whole block, so the feeds are divided only if they would be the longest part.
+        int shares = withAccounts || block.sizeBytes() < FEED_SHARES * BYTES_PER_PART ? 1 : FEED_SHARES;
+        (shares == 1 && treeParts <= 1 ? Parallel.ONE_THREAD : parallel).run(shares + treeParts, part -> {
+            if (part >= shares) requireNonNull(rehash).run(part - shares);
+            else FeedEntries.list(block.batches(), stored, effects, banks.size(), digests.share(part, shares));
+        });
+        if (rehash != null) rehash.finish();
+    }
+
+    /// Extends the banks' feeds and hashes the results.
     Sealed seal(FeedDigests digests) {
         var extended = new ArrayList<FeedResults.Extended>();
         var heads = new ArrayList<Hash>();
-        FeedEntries.list(block.batches(), stored, effects, banks.size(), digests);
         for (int bank = 0; bank < banks.size(); bank++) {
             Hash entries = digests.take(bank);
             if (entries == null) continue;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Digests each bank's feed entries, one block after another. An entry is shorter than what SHA-256 takes in one step,
 /// so entries gather in a buffer first.
-final class FeedDigests implements FeedEntries.Sink {
+final class FeedDigests {
     private static final int BUFFER_BYTES = 1024;
 
     private static final class OfBank {
@@ -27,19 +27,34 @@ final class FeedDigests implements FeedEntries.Sink {
 
     private final List<OfBank> banks = new ArrayList<>();
 
-    @Override
-    public void entry(int bank, byte[] bytes, int length) {
-        while (banks.size() <= bank) banks.add(new OfBank());
-        OfBank feed = banks.get(bank);
-        if (feed.buffered + length > BUFFER_BYTES) feed.drain();
-        System.arraycopy(bytes, 0, feed.buffer, feed.buffered, length);
-        feed.buffered += length;
+    void cover(int count) {
+        while (banks.size() < count) banks.add(new OfBank());
+    }
+
+    /// Takes the entries of some banks. Different shares may be filled on several threads at once.
+    ///
+    /// @param shares a power of two
+    FeedEntries.Sink share(int share, int shares) {
+        return new FeedEntries.Sink() {
+            @Override
+            public boolean wants(int bank) {
+                return (bank & (shares - 1)) == share;
+            }
+
+            @Override
+            public void entry(int bank, byte[] bytes, int length) {
+                OfBank feed = banks.get(bank);
+                if (feed.buffered + length > BUFFER_BYTES) feed.drain();
+                System.arraycopy(bytes, 0, feed.buffer, feed.buffered, length);
+                feed.buffered += length;
+            }
+        };
     }
 
     /// The digest of the bank's entries since the last call, or null if there were none.
     @Nullable
     Hash take(int bank) {
-        if (bank >= banks.size() || banks.get(bank).buffered == 0) return null;
+        if (banks.get(bank).buffered == 0) return null;
         banks.get(bank).drain();
         return Hash.at(banks.get(bank).digest.digest(), 0);
     }

@@ -30,6 +30,7 @@ public final class Ledger {
     private final Parallel parallel;
     private final FeedDigests feedDigests = new FeedDigests();
     private Commit commit;
+    private boolean isRooted = true;
     /// Holds the commits below [#commit].
     private History history;
     /// Null while [#replay] has left the state unhashed.
@@ -54,8 +55,8 @@ public final class Ledger {
                 List.of(),
                 MembershipState.of(genesis, scheme),
                 new State.Counters(genesis.opening().supply(), 1, 0, 0));
-        hashAccounts(state, parallel, () -> {});
-        Hash root = state.summarize().root();
+        hashAccounts(state, parallel);
+        Hash root = state.summarize(true).root();
         var first = new Commit(Genesis.FIRST_EPOCH, 0, 0, genesis.hash(), Hash.ZERO, root, Hash.ZERO, null);
         return new Ledger(state, first, History.EMPTY, parallel);
     }
@@ -76,10 +77,16 @@ public final class Ledger {
     /// Whether the state is the one that [#commit] names. It hashes whatever [#replay] has changed.
     public boolean checkStateRoot() {
         if (summary != null) return true;
-        hashAccounts(state, parallel, () -> {});
-        StateSummary actual = state.summarize();
+        if (isRooted) hashAccounts(state, parallel);
+        StateSummary actual = state.summarize(isRooted);
         if (actual.isIn(commit)) summary = actual;
         return summary != null;
+    }
+
+    /// Whether [#commit] covers the balances. If not, a proof of an account does not hold, and a snapshot can
+    /// be read but not checked.
+    public boolean isRooted() {
+        return isRooted;
     }
 
     public Commit commit() {
@@ -160,10 +167,10 @@ public final class Ledger {
         execution.apply(parallel);
         state.adopt(next);
 
-        var sealed = new BlockExecution.Sealed[1];
-        if (knownStateRoot == null) hashAccounts(state, parallel, () -> sealed[0] = execution.seal(feedDigests));
-        else sealed[0] = execution.seal(feedDigests);
-        summary = knownStateRoot == null ? state.summarize() : null;
+        isRooted = RootSchedule.isRooted(block, commit.timeMillis());
+        execution.hash(parallel, feedDigests, isRooted && knownStateRoot == null);
+        BlockExecution.Sealed sealed = execution.seal(feedDigests);
+        summary = knownStateRoot == null ? state.summarize(isRooted) : null;
 
         Committee committee = next.roster().committee();
         history = history.with(commit);
@@ -172,21 +179,17 @@ public final class Ledger {
                 block.height(),
                 block.header().timeMillis(),
                 block.hash(),
-                sealed[0].summary().root(),
+                sealed.summary().root(),
                 summary == null ? Objects.requireNonNull(knownStateRoot) : summary.root(),
                 history.root(),
                 committee.epoch() == epoch ? null : committee);
         return new ExecutedBlock(
-                execution.prove(sealed[0], commit, history), heads(), next, operationCount(), batchCount());
+                execution.prove(sealed, commit, history), heads(), next, operationCount(), batchCount());
     }
 
-    /// Hashes the changed accounts, on several cores if they are many, and runs one other task beside that.
-    private static void hashAccounts(State state, Parallel parallel, Runnable beside) {
+    private static void hashAccounts(State state, Parallel parallel) {
         Rehash rehash = state.tree(Table.ACCOUNTS).beginRehash();
-        (rehash.parts() == 1 ? Parallel.ONE_THREAD : parallel).run(1 + rehash.parts(), part -> {
-            if (part == 0) beside.run();
-            else rehash.run(part - 1);
-        });
+        parallel.run(rehash.parts(), rehash::run);
         rehash.finish();
     }
 }

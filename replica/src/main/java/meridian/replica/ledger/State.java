@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.ResultsSummary;
 import meridian.protocol.proof.StateSummary;
@@ -83,9 +84,13 @@ final class State {
     }
 
     /// Hashes, on this thread, whatever has changed.
-    StateSummary summarize() {
+    ///
+    /// @param withAccounts false to leave the accounts unhashed, and their root zero
+    StateSummary summarize(boolean withAccounts) {
         return new StateSummary(
-                tree(Table.ACCOUNTS).root(),
+                withAccounts
+                        ? tree(Table.ACCOUNTS).root()
+                        : new TreeRoot(tree(Table.ACCOUNTS).size(), Hash.ZERO),
                 tree(Table.HELD).root(),
                 tree(Table.HOLDS).root(),
                 tree(Table.APPROVALS).root(),

@@ -74,6 +74,11 @@ public final class Chain {
         compareState(opening.keySet());
     }
 
+    /// Whether the newest commit covers the balances.
+    public boolean isRooted() {
+        return ledger.isRooted();
+    }
+
     public long height() {
         return ledger.height();
     }

@@ -92,12 +92,12 @@ public final class LedgerBench implements Subcommand {
     private static void time(
             String name, Workbench bench, List<List<Batch>> blocks, Function<Block, ExecutedBlock> step) {
         int first = blocks.size() / 3;
-        for (List<Batch> batches : blocks.subList(0, first)) requireSound(step.apply(bench.block(batches, List.of())));
+        for (List<Batch> batches : blocks.subList(0, first)) requireSound(step.apply(next(bench, batches)));
         var nanos = new Histogram(3);
         long operationsBefore = bench.ledger().operationCount();
         long cpuBefore = cpuNanos();
         for (List<Batch> batches : blocks.subList(first, blocks.size())) {
-            Block block = bench.block(batches, List.of());
+            Block block = next(bench, batches);
             long start = System.nanoTime();
             ExecutedBlock executed = step.apply(block);
             nanos.recordValue(System.nanoTime() - start);
@@ -113,6 +113,12 @@ public final class LedgerBench implements Subcommand {
                 nanos.getValueAtPercentile(99) / 1e6,
                 perBlock * 1e9 / nanos.getMean(),
                 (cpuNanos() - cpuBefore) / 1e3 / operations);
+    }
+
+    /// Ledger time passes as at 60,000 transfers a second, or for large blocks as near the ledger's limit.
+    private static Block next(Workbench bench, List<Batch> batches) {
+        bench.pass(Math.clamp(batches.stream().mapToInt(Batch::count).sum() / 60, 1, 16));
+        return bench.block(batches, List.of());
     }
 
     private static void requireSound(ExecutedBlock executed) {

@@ -1,4 +1,5 @@
 package meridian.testkit.ledger;
+import meridian.protocol.proof.BlockFeeds;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -165,7 +166,7 @@ class ExecutionTest {
                 (parts, part) -> IntStream.range(0, parts).parallel().forEach(part));
         many.execute(one.openings().block());
         var random = new SplittableRandom(2);
-        for (int size : new int[] {1, 40, 300, 3000}) {
+        for (int size : new int[] {1, 40, 300, 3000, 3000, 3000, 3000}) {
             var block = one.execute(IntStream.range(0, 7)
                     .mapToObj(bank -> {
                         var builder = new OperationsBuilder(bank);
@@ -177,7 +178,9 @@ class ExecutionTest {
                     })
                     .toList());
             assertEquals(block.commit(), many.execute(block.block()).commit());
+            BlockFeeds.of(block.block(), block.results());
         }
+        many.execute(one.execute(List.of()).block());
         try (var snapshot = many.snapshot()) {
             for (int i = 0; i < snapshot.balanceChunks(); i++)
                 assertTrue(snapshot.manifest().isChunk(i, snapshot.takeChunk(i)));

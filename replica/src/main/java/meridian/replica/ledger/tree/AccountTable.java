@@ -126,7 +126,7 @@ public final class AccountTable {
         insertInto(tree.size() - 1, key, amount);
     }
 
-    /// The leaf that answers for the key, or null if its bank is not covered. The tree must be hashed.
+    /// The leaf that answers for the key, or null if its bank is not covered.
     public AccountProof.@Nullable Leaf prove(long key) {
         if (!isCovered(key)) return null;
         int leaf = directory.floor(key);

@@ -90,12 +90,13 @@ public final class RecordTree {
 
     /// The root, after hashing any changes on this thread.
     public TreeRoot root() {
-        if (!changed.isEmpty()) beginRehash().runHere();
+        hashChanges();
         return new TreeRoot(size, size == 0 ? Hash.ZERO : node(StateTree.depth(size), 0));
     }
 
-    /// A record's path to the [#root], which must have been taken since the last change.
+    /// A record's path to the [#root].
     public TreePath path(int index) {
+        hashChanges();
         var siblings = new ArrayList<Hash>();
         for (int level = 0; level < StateTree.depth(size); level++) {
             int own = index >> (level * StateTree.ARITY_BITS);
@@ -177,6 +178,10 @@ public final class RecordTree {
             hasher.flush();
         }
         return end;
+    }
+
+    private void hashChanges() {
+        if (!changed.isEmpty()) beginRehash().runHere();
     }
 
     private static int toParents(int[] nodes, int from, int to) {
