@@ -92,8 +92,8 @@ public final class FeedEntries {
         begin(Event.DAY_CLOSED, 0, 0, day);
         entry.put(PAYEE, (byte) 0).putLong(ACCOUNT, 0).putLong(COUNTERPARTY, 0).putLong(BALANCE, 0);
         for (int bank = 0; bank < banks; bank++) {
- if (sink.wants(bank)) sink.entry(bank, entry.array(), length);
-}
+            if (sink.wants(bank)) sink.entry(bank, entry.array(), length);
+        }
     }
 
     private FeedEntries describe(Event event, OperationCursor operation, byte[] packed) {

@@ -1,7 +1,6 @@
 package meridian.replica.ledger;
+
 import static java.util.Objects.requireNonNull;
-import meridian.replica.ledger.tree.Rehash;
-import meridian.replica.ledger.rules.Table;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,8 @@ import meridian.protocol.proof.TreeRoot;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.rules.Banks;
+import meridian.replica.ledger.rules.Table;
+import meridian.replica.ledger.tree.Rehash;
 
 /// One block's passage through the state, in four steps: [#apply], [#hash], [#seal] and [#prove].
 final class BlockExecution {

@@ -1,5 +1,4 @@
 package meridian.testkit.ledger;
-import meridian.protocol.proof.BlockFeeds;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -24,6 +23,7 @@ import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.BatchResult.Verdict;
+import meridian.protocol.proof.BlockFeeds;
 import meridian.protocol.proof.Effects;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.wire.MalformedException;
