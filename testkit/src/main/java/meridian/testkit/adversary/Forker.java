@@ -34,6 +34,7 @@ public final class Forker implements Adversary {
     private final SequencedSet<Echo> echoed = new LinkedHashSet<>();
     private final Set<Peer> gateways = new LinkedHashSet<>();
     private @Nullable Signed<?> own;
+    private boolean struck;
 
     public Forker(long height) {
         this.height = height;
@@ -43,10 +44,13 @@ public final class Forker implements Adversary {
     public void outgoing(Peer to, Message message, Hands hands) {
         if (message instanceof Voted(var vote)) own = vote;
         if (to instanceof Peer.Gateway) gateways.add(to);
+        // Hiding a NULLIFY any earlier would only stop the ledger, which proves nothing.
+        struck |= message.statements().stream()
+                .anyMatch(signed -> !(signed.statement() instanceof Nullify) && isForked(signed));
         if (message instanceof Proposal proposal && isForked(proposal.signed())) {
             boolean ownHalf = hands.isInSecondHalf(to) == hands.isInSecondHalf(new Peer.Node(hands.name()));
             hands.send(to, ownHalf ? proposal : rivals.rivalOf(proposal, hands));
-        } else if (!spoilsTheFork(message)) {
+        } else if (!struck || !spoilsTheFork(message)) {
             hands.send(to, message);
         }
     }
