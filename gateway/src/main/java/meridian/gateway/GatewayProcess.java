@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import meridian.client.ClientSettings;
 import meridian.client.core.Gateway;
 import meridian.client.host.GatewayConfig;
@@ -37,6 +39,7 @@ import meridian.transport.process.StartupException;
 public final class GatewayProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(GatewayProcess.class.getName());
     private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 128 << 20, 16_384, 120_000);
+    private static final int BANKS_OPENED_AT_ONCE = 8;
 
     private final Resources resources = new Resources();
     private final Map<String, Tenant> tenants = new LinkedHashMap<>();
@@ -82,16 +85,23 @@ public final class GatewayProcess implements AutoCloseable {
         var host = resources.add(new GatewayHost());
         resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
 
+        var opening = new LinkedHashMap<HostedBank, Future<HostedGateway>>();
+        try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
+            configs.forEach((bank, config) -> opening.put(bank, openers.submit(() -> host.open(config))));
+        }
         var byToken = new LinkedHashMap<Token, Tenant>();
-        tokens.forEach((token, bank) -> {
-            HostedGateway hosted = host.open(requireNonNull(configs.get(bank)));
-
-            byToken.put(token, admit(bank, hosted, directory, metrics));
-        });
+        tokens.forEach((token, bank) ->
+                byToken.put(token, admit(bank, opened(requireNonNull(opening.get(bank))), directory, metrics)));
         api.serve(byToken);
         LOG.log(
                 Level.INFO,
                 "serving " + tenants.keySet() + " on " + settings.http().listen());
+    }
+
+    private static HostedGateway opened(Future<HostedGateway> finished) {
+        if (finished.state() == Future.State.SUCCESS) return finished.resultNow();
+        if (finished.exceptionNow() instanceof RuntimeException refusal) throw refusal;
+        throw new IllegalStateException("a bank's gateway could not be opened", finished.exceptionNow());
     }
 
     private static DirectoryFile readDirectory(Path file, RosterFile known) {

@@ -8,6 +8,11 @@ final class BatchPace {
     /// So small that the batches caught by a change of leader hardly move the median.
     private static final long STEP_NANOS = 100_000;
 
+    /// Longer than a change of leader takes.
+    private static final long FAR_BEHIND_NANOS = 300_000_000;
+
+    private static final long LONGEST_NANOS = 250_000_000;
+
     private final long leastNanos;
     private long quickestNanos = Long.MAX_VALUE;
     private long medianDelayNanos;
@@ -17,8 +22,12 @@ final class BatchPace {
     }
 
     /// Half the usual delay, so gathering never becomes most of the wait.
-    long intervalNanos() {
-        return Math.max(leastNanos, medianDelayNanos / 2);
+    ///
+    /// The median is slow to move and has a low ceiling. So a ledger that is far behind, as the age of the oldest
+    /// batch in flight shows, is spared at once: otherwise it gets a batch for each transfer, and stays behind.
+    long intervalNanos(long oldestAgeNanos) {
+        long farBehindNanos = Math.min((oldestAgeNanos - FAR_BEHIND_NANOS) / 4, LONGEST_NANOS);
+        return leastNanos == 0 ? 0 : Math.max(leastNanos, Math.max(medianDelayNanos / 2, farBehindNanos));
     }
 
     void certifiedAfter(long tookNanos) {

@@ -142,11 +142,12 @@ final class Outbox {
             }
             queued.remove();
             queuedOperations -= next.count();
-            nextSigningNanos = loop.nanoTime() + pace.intervalNanos();
+            long intervalNanos = pace.intervalNanos(oldestAgeNanos());
+            nextSigningNanos = loop.nanoTime() + intervalNanos;
             var batch = Batch.after(signedHead, domain, signer, environment.bank(), next.seal(), next.count());
             signedHead = requireNonNull(signedHead.after(batch));
             send(next, batch);
-            if (settings.batchInterval().isPositive()) planFlush(pace.intervalNanos());
+            if (intervalNanos > 0) planFlush(intervalNanos);
         }
     }
 
@@ -224,6 +225,11 @@ final class Outbox {
         // The margin covers a batch's header.
         return inFlight.size() < settings.windowBatches()
                 && inFlightBytes + next.sizeBytes() + 256 <= Limits.WINDOW_BYTES;
+    }
+
+    private long oldestAgeNanos() {
+        Parcel oldest = inFlight.peek();
+        return oldest == null ? 0 : loop.nanoTime() - oldest.signedNanos();
     }
 
     private void planFlush(long waitNanos) {

@@ -10,19 +10,27 @@ class BatchPaceTest {
     private final BatchPace pace = new BatchPace(6 * MILLI);
 
     @Test
+    void aLedgerThatIsFarBehindGetsFewerBatchesAtOnceButAChangeOfLeaderDoesNotSlowThem() {
+        var fresh = new BatchPace(6 * MILLI);
+        assertEquals(6 * MILLI, fresh.intervalNanos(250 * MILLI));
+        assertEquals(100 * MILLI, fresh.intervalNanos(700 * MILLI));
+        assertEquals(250 * MILLI, fresh.intervalNanos(60_000 * MILLI));
+    }
+
+    @Test
     void neitherDistanceNorAChangeOfLeaderStretchesTheInterval() {
         certify(1000, 50);
         certify(50, 300);
-        assertEquals(6 * MILLI, pace.intervalNanos());
+        assertEquals(6 * MILLI, pace.intervalNanos(0));
     }
 
     @Test
     void aLastingDelayStretchesItWithinBoundsUntilItEnds() {
         certify(1, 5);
         certify(1000, 500);
-        assertEquals(18 * MILLI, pace.intervalNanos());
+        assertEquals(18 * MILLI, pace.intervalNanos(0));
         certify(1000, 10);
-        assertEquals(6 * MILLI, pace.intervalNanos());
+        assertEquals(6 * MILLI, pace.intervalNanos(0));
     }
 
     private void certify(int batches, long millis) {
