@@ -73,7 +73,8 @@ public final class Batch implements Writable {
         return header.count();
     }
 
-    /// The size of the encoding, give or take an opening's nonce.
+    /// The size of the encoding, give or take an opening's nonce. The formula is a rule of the ledger: it decides
+    /// which blocks are valid, and which commits carry the accounts' root.
     public int sizeBytes() {
         return OVERHEAD_BYTES + operations.length;
     }
