@@ -19,7 +19,7 @@ class Payers:
     def __init__(self, banks, payees, rate):
         self.per_array = round(rate * TICK_S / len(banks))
         self.banks, self.payees = list(banks), list(payees)
-        self.counts, self.moved_cents = Counter(), Counter()
+        self.counts, self.refusals, self.moved_cents = Counter(), Counter(), Counter()
         self.longest_wait_s = 0
         self.lock, self.stopping = threading.Lock(), threading.Event()
         self.senders = ThreadPoolExecutor(1024)
@@ -65,13 +65,17 @@ class Payers:
             if transfers:
                 time.sleep(0.5)
 
-    @staticmethod
-    def post(gateway, transfers):
+    def post(self, gateway, transfers):
         connection = http.client.HTTPConnection(urlsplit(gateway["url"]).netloc, timeout=30)
         try:
             connection.request("POST", "/v1/transfers", json.dumps(transfers), {"Authorization": "Bearer " + gateway["token"]})
             reply = connection.getresponse()
-            return [outcome["status"] for outcome in json.load(reply)] if reply.status == 200 else ["refused"] * len(transfers)
+            body = json.load(reply)
+            outcomes = body if reply.status == 200 else [{"status": "refused", "reason": body["error"]}] * len(transfers)
+            with self.lock:
+                second = int(time.monotonic() - self.began)
+                self.refusals.update(f"{outcome['reason']} at {second} s" for outcome in outcomes if outcome["status"] == "refused")
+            return [outcome["status"] for outcome in outcomes]
         except (OSError, http.client.HTTPException):
             return ["unanswered"] * len(transfers)
         finally:
