@@ -38,6 +38,7 @@ final class IdTable implements AutoCloseable {
     private final ReadOptions readOptions = new ReadOptions();
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final WriteBatch pending = new WriteBatch();
+    private final SortedRecords sorted = new SortedRecords(8192);
     private final HashLog log = new HashLog();
     private final long salt;
     private final IdRecords forFinding;
@@ -128,10 +129,12 @@ final class IdTable implements AutoCloseable {
                 if (!allNew && (!firsts.add(high, low) || (mayHold(high, low) && load(forWriting, high, low))))
                     continue;
                 remember(IdHash.of(salt, high, low));
-                pending.put(forWriting.key(high, low), forWriting.record(addition, i, operation));
+                if (sorted.isFull()) sorted.moveTo(pending);
+                sorted.add(high, low, forWriting.record(addition, i, operation));
                 ids++;
             }
         }
+        sorted.moveTo(pending);
         log.appendTo(pending, summary.ids());
         IndexSummary next = summary.with(ids, additions.getLast().marker());
         pending.put(IndexSummary.KEY, next.encoded());

@@ -64,7 +64,7 @@ public final class RocksResources implements AutoCloseable {
             .setWriteBufferManager(writeBuffers)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setArenaBlockSize(256 << 10)
-            .setMaxWriteBufferNumber(8)
+            .setMaxWriteBufferNumber(32)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
             // Without this, one large sync at the end of a file would stall others on the same disk.
