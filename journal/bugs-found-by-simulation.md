@@ -119,7 +119,8 @@ without the opening balances never got a state. A block with its parent's time n
 | p99 with each member down | The calm run had its leader in the gateway's site and the next leader was 10 ms away | All links are alike, with the same limit |
 
 Seed 8750 shows a real hazard for a bank: a takeover that was abandoned can still unseat the writer later, which then
-answers `pending` until it is told to take over again.
+answers `pending` until it is told to take over again. A writer that takes over again now opens anew, which voids such an
+opening before it can do so.
 
 A later review found the first fixes for seeds 8750 and 10307 too generous. They let a writer stand down any number of times for no
 reason, and no longer made nodes catch up under wrong clocks. The table shows what they are now.

@@ -233,10 +233,16 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
                     .send(
                             gone,
                             new ClientMessage.Subscribe(certificates.epochs().epoch()));
+        readHead();
+    }
+
+    private void readHead() {
         if (polling || tenure.state() == GatewayState.STOPPED) return;
         polling = true;
         var _ = reads.head(0, pollDeadlineNanos()).whenComplete((head, _) -> {
             polling = false;
+            // An opening waits for this, so after an outage there is no pause between attempts.
+            if (head == null && tenure.state() == GatewayState.OPENING) loop.after(TICK, this::readHead);
             if (head != null && !head.proof().summary().membership().equals(membership)) {
                 var _ = refreshRoster(pollDeadlineNanos());
             }

@@ -32,8 +32,9 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Additions gather for this long, which saves waking two threads for every batch.
     private static final long GATHER_MILLIS = 10;
 
-    /// Bounds how old the chain is that a quiet gateway must fetch again after a crash.
-    private static final long FLUSH_SECONDS = 15;
+    /// Bounds how much of its chain a gateway must fetch again after a crash. After a power cut everywhere, all of them
+    /// do so at once, before any can pay.
+    private static final long FLUSH_SECONDS = 4;
 
     /// The additions of one write, which share one future.
     private static final class Group {

@@ -35,7 +35,7 @@ final class SortedRecords {
                 .putLong(low)
                 .put((byte) value.remaining())
                 .put(value);
-        order[count] = (high ^ Long.MIN_VALUE) & -1L << Integer.SIZE | count;
+        order[count] = ((high ^ Long.MIN_VALUE) & (-1L << Integer.SIZE)) | count;
         count++;
     }
 
