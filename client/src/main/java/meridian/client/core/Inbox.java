@@ -35,7 +35,7 @@ final class Inbox {
 
     private final Loop loop;
     private final int maxWeight;
-    private final int wakeWeight;
+
     private final Runnable afterTurn;
     private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
     private final AtomicInteger weight = new AtomicInteger();
@@ -46,7 +46,7 @@ final class Inbox {
     Inbox(Loop loop, ClientSettings settings, Runnable afterTurn) {
         this.loop = loop;
         maxWeight = settings.maxQueuedOperations() + Gateway.MAX_SUBMISSION;
-        wakeWeight = Math.min(WAKE_WEIGHT, settings.maxBatchOperations());
+
         this.afterTurn = afterTurn;
     }
 
@@ -58,7 +58,7 @@ final class Inbox {
         int waiting = weight.addAndGet(call.weight());
         calls.add(call);
         if (closed) close();
-        else if (rests.get() == 0 || !call.isPatient() || waiting >= wakeWeight) planTurn();
+        else if (rests.get() == 0 || !call.isPatient() || waiting >= WAKE_WEIGHT) planTurn();
     }
 
     /// Takes a turn after this long, and until then need take none for patient calls. `atEnd` runs after those calls.

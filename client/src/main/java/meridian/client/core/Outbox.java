@@ -35,6 +35,7 @@ final class Outbox {
     private static final int STALL_RESEND_BYTES = 128 << 10;
 
     private static final int STALL_RESEND_BATCHES = 64;
+    private static final int LARGE_BATCH_BYTES = 16 << 10;
     private static final int MAX_RESEND_SCALE = Limits.WINDOW_BATCHES / STALL_RESEND_BATCHES;
 
     private final Environment environment;
@@ -132,11 +133,14 @@ final class Outbox {
         queuedOperations++;
     }
 
-    /// Signs what the window has room for: full batches at once, and the last one when the interval has passed.
+    /// Signs what the window has room for once the interval has passed, and a large full batch at once. Small ones wait
+    /// even if they are full, so that they share packets.
     void flush() {
+        long waitNanos = nextSigningNanos - loop.nanoTime();
+        boolean due = !flushPlanned && waitNanos <= 0;
         for (Parcel next = queued.peek(); next != null && fitsWindow(next); next = queued.peek()) {
-            long waitNanos = nextSigningNanos - loop.nanoTime();
-            if ((flushPlanned || waitNanos > 0) && queued.size() == 1 && next.count() < settings.maxBatchOperations()) {
+            boolean full = queued.size() > 1 || next.count() >= settings.maxBatchOperations();
+            if (!due && !(full && next.sizeBytes() >= LARGE_BATCH_BYTES)) {
                 planFlush(waitNanos);
                 return;
             }

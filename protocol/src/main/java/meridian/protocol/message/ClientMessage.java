@@ -75,7 +75,7 @@ public sealed interface ClientMessage extends Message {
         }
     }
 
-    /// A member's newest certificate: a few times a second, and at once when it ends an epoch.
+    /// A member's newest certificate: twice a second, and at once when it ends an epoch.
     record Certified(Certificate<Commit> certificate) implements ClientMessage {
         @Override
         public Lane lane() {

@@ -63,20 +63,22 @@ final class Debts {
             arrears.advance(now, congested);
             boolean withheld = withholdsBatch(heads, shared.tree().inFlight(tip.hash), proposedNanos, timeoutNanos);
             if (withheld) return Grievance.WITHHOLDING;
-            if (pads(path)) return Grievance.PADDING;
         }
+        if (skippedBytes > TOLERATED_SKIPPED_BYTES) return Grievance.PADDING;
         return withholdsAct(now, timeoutNanos) ? Grievance.WITHHOLDING : null;
     }
 
-    /// Padding would pass for congestion, and every archive would have to keep it.
-    private boolean pads(Path path) {
+    /// Counts what execution will skip in the blocks that are new on this path. Every block passes here before it is
+    /// voted for. Padding would pass for congestion, and every archive would have to keep it.
+    void inspect(Path path) {
+        if (path.height() <= inspectedHeight) return;
+        var _ = path.heads();
         for (Link link : path.links()) {
             boolean isNew = link.height() > inspectedHeight
                     && link.header.view() == shared.guard().view();
             if (isNew) skippedBytes += link.skippedBytes;
         }
-        inspectedHeight = Math.max(inspectedHeight, path.height());
-        return skippedBytes > TOLERATED_SKIPPED_BYTES;
+        inspectedHeight = path.height();
     }
 
     private boolean withholdsBatch(Heads heads, InFlight inFlight, long proposedNanos, long timeoutNanos) {

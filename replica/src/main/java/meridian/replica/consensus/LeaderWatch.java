@@ -17,7 +17,7 @@ final class LeaderWatch {
     /// With this much in flight a leader has good reason to hold batches back, and for a moment afterwards.
     private static final int CONGESTED_BYTES = InFlight.ASSURED_BYTES / 2;
 
-    private static final long CONGESTION_MEMORY_NANOS = Duration.ofMillis(300).toNanos();
+    static final long CONGESTION_MEMORY_NANOS = Duration.ofMillis(300).toNanos();
 
     private record Waiting(long height, long sinceNanos) {}
 
@@ -67,6 +67,10 @@ final class LeaderWatch {
         proposedNanos = arrivedNanos;
 
         if (link.height() > notarizedHeight) unnotarized.add(new Waiting(link.height(), seat.now()));
+    }
+
+    void votingOn(Path path) {
+        debts.inspect(path);
     }
 
     /// A leader can also be slow by sending its blocks late to just enough members, which the others see only here.

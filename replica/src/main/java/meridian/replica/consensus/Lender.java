@@ -49,12 +49,14 @@ final class Lender {
         Link link = tree.get(request.block());
         if (link == null) return;
         var wanted = new HashSet<>(request.batches());
-        for (Batch batch : held(link)) {
-            if (!wanted.contains(batch.hash())) continue;
-            if (!allows(to, batch.sizeBytes())) return;
+        List<Batch> lacked = held(link).stream()
+                .filter(batch -> wanted.contains(batch.hash()))
+                .toList();
+        for (Batch batch : lacked) {
+            if (!allows(to, batch.sizeBytes())) break;
             seat.send(to, new RelayedBatch(batch));
-            shortcuts.fetched(batch, to);
         }
+        shortcuts.fetched(lacked, to);
     }
 
     private List<Batch> held(Link link) {

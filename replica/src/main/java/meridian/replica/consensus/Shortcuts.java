@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
@@ -26,6 +27,11 @@ final class Shortcuts implements FairSelector.Gate {
 
     /// Requests for blocks that were proposed before a hold was lengthened say nothing about the new one.
     private static final long SETTLING_NANOS = Duration.ofMillis(200).toNanos();
+
+    /// As long as voters remember congestion, so that they do not take a hold for censorship.
+    private static final long BUSY_MEMORY_NANOS = LeaderWatch.CONGESTION_MEMORY_NANOS;
+
+    private static final int MAX_BANKS_BLAMED_AT_ONCE = 10;
 
     private static final long PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -56,17 +62,28 @@ final class Shortcuts implements FairSelector.Gate {
 
     private final Seat seat;
     private final Map<Integer, Standing> banks = new HashMap<>();
-    private boolean busy;
+    private long busyUntilNanos;
 
     Shortcuts(Seat seat) {
         this.seat = seat;
+        this.busyUntilNanos = seat.now();
     }
 
     void busy(boolean now) {
-        busy = now;
+        if (now) busyUntilNanos = seat.now() + BUSY_MEMORY_NANOS;
     }
 
-    void fetched(Batch batch, int bySeat) {
+    private boolean isBusy() {
+        return seat.now() - busyUntilNanos < 0;
+    }
+
+    /// A member that lacks many banks' batches at once has trouble of its own.
+    void fetched(List<Batch> batches, int bySeat) {
+        if (batches.stream().map(Batch::bank).distinct().count() > MAX_BANKS_BLAMED_AT_ONCE) return;
+        batches.forEach(batch -> fetched(batch, bySeat));
+    }
+
+    private void fetched(Batch batch, int bySeat) {
         long now = seat.now();
         Standing bank = banks.computeIfAbsent(batch.bank(), _ -> new Standing());
         if (bank.isLost(now) || (bank.holdNanos > 0 && now - bank.heldSinceNanos < SETTLING_NANOS)) return;
@@ -77,7 +94,7 @@ final class Shortcuts implements FairSelector.Gate {
         bank.fetchers.set(bySeat);
         if (bank.fetchers.cardinality() <= seat.committee().faults()) return;
         bank.fetchers.clear();
-        if (busy && bank.holdNanos(now) < MAX_HOLD_NANOS) {
+        if (isBusy() && bank.holdNanos(now) < MAX_HOLD_NANOS) {
             bank.holdNanos = Math.clamp(2 * bank.holdNanos(now), MIN_HOLD_NANOS, MAX_HOLD_NANOS);
             bank.heldSinceNanos = now;
         } else {
@@ -94,7 +111,7 @@ final class Shortcuts implements FairSelector.Gate {
         Standing bank = banks.get(batch.bank());
         long now = seat.now();
         if (bank == null) return true;
-        if (!bank.isLost(now)) return !busy || now - pooled.arrivedNanos() >= bank.holdNanos(now);
+        if (!bank.isLost(now)) return !isBusy() || now - pooled.arrivedNanos() >= bank.holdNanos(now);
         if (bankBytesInBlock > 4 * FREE_BYTES) return false;
         if (!bank.relayed.equals(batch.hash())) {
             seat.broadcast(new RelayedBatch(batch));

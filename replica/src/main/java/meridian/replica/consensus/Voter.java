@@ -78,6 +78,7 @@ final class Voter {
     private void vote() {
         if (latest == null || guard.hasNullified()) return;
         Path path = shared.tree().pathTo(latest.hash, latest.height());
+        watch.votingOn(path);
         long parentTimeMillis = path.root().timeMillis();
         long uncertifiedBytes = shared.tree().uncertifiedBytes(path.root().block());
         for (Link link : path.links()) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultFeed {
     private static final int MAX_GATEWAYS_PER_BANK = 4;
     private static final long SUBSCRIPTION_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(200);
+    private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
 
     private final Loop loop;
     private final Network network;
