@@ -1,8 +1,10 @@
 package meridian.client.core;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import meridian.client.UnavailableException;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
@@ -20,14 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class Balances {
     private static final int MAX_OPEN = 65_536;
 
+    /// The most accounts that are being asked for at once. The rest wait here, where that costs the nodes nothing.
+    private static final int WINDOW = 3072;
+
     private record Want(
             AccountId account, long minHeight, long deadlineNanos, CompletableFuture<BalanceProof> future) {}
 
     private final Loop loop;
     private final Certificates certificates;
     private final Queries queries;
-    private final List<Want> gathered = new ArrayList<>();
-    private int open;
+    private final ArrayDeque<Want> gathered = new ArrayDeque<>();
+    private int asked;
 
     Balances(Loop loop, Certificates certificates, Queries queries) {
         this.loop = loop;
@@ -48,37 +53,48 @@ final class Balances {
     }
 
     CompletableFuture<BalanceProof> of(AccountId account, long minHeight, long deadlineNanos) {
-        if (open >= MAX_OPEN) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
-        open++;
+        if (asked + gathered.size() >= MAX_OPEN)
+            return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
+
         var want = new Want(account, minHeight, deadlineNanos, new CompletableFuture<>());
-        // A height that may never come must not hold up the others.
-        if (minHeight > certificates.height()) ask(List.of(want));
+        // A height that may never come must neither hold up the others nor fill their window.
+        if (minHeight > certificates.height()) ask(List.of(want), 0);
         else gather(want);
         return want.future;
     }
 
     /// Those that have been asked fail with their questions.
     void failGathered(String cause) {
-        var failed = List.copyOf(gathered);
-        gathered.clear();
-        open -= failed.size();
-        failed.forEach(want -> want.future.completeExceptionally(new UnavailableException(cause)));
+        drop(_ -> true, cause);
+    }
+
+    void expire() {
+        long now = loop.nanoTime();
+        if (!gathered.isEmpty()) drop(want -> want.deadlineNanos - now <= 0, "too many reads were ahead of it");
+    }
+
+    private void drop(Predicate<Want> which, String cause) {
+        var dropped = gathered.stream().filter(which).toList();
+        gathered.removeIf(which);
+        var failure = new UnavailableException(cause);
+        dropped.forEach(want -> want.future.completeExceptionally(failure));
     }
 
     private void gather(Want want) {
         if (gathered.isEmpty()) loop.post(this::askGathered);
         gathered.add(want);
-        if (gathered.size() == Question.Balance.MAX_ACCOUNTS) askGathered();
     }
 
     private void askGathered() {
-        if (gathered.isEmpty()) return;
-        var wants = List.copyOf(gathered);
-        gathered.clear();
-        ask(wants);
+        while (!gathered.isEmpty() && asked < WINDOW) {
+            var wants = new ArrayList<Want>();
+            while (!gathered.isEmpty() && wants.size() < Question.Balance.MAX_ACCOUNTS) wants.add(gathered.remove());
+            ask(wants, wants.size());
+        }
     }
 
-    private void ask(List<Want> wants) {
+    private void ask(List<Want> wants, int ofWindow) {
+        asked += ofWindow;
         long floor = certificates.height();
         long deadlineNanos = wants.getFirst().deadlineNanos;
         for (Want want : wants) {
@@ -92,6 +108,8 @@ final class Balances {
                         deadlineNanos,
                         (found, anchor) -> check(question, found, anchor))
                 .whenComplete((proofs, failure) -> {
+                    asked -= ofWindow;
+                    if (!gathered.isEmpty()) loop.post(this::askGathered);
                     if (proofs != null) serve(wants, proofs);
                     else giveUp(wants, failure);
                 });
@@ -108,8 +126,7 @@ final class Balances {
                 .toList();
     }
 
-    private void serve(List<Want> wants, List<BalanceProof> proofs) {
-        open -= wants.size();
+    private static void serve(List<Want> wants, List<BalanceProof> proofs) {
         for (int i = 0; i < wants.size(); i++) wants.get(i).future.complete(proofs.get(i));
     }
 
@@ -118,12 +135,8 @@ final class Balances {
         long now = loop.nanoTime();
         boolean timedOut = wants.stream().anyMatch(want -> want.deadlineNanos - now <= 0);
         for (Want want : wants) {
-            if (timedOut && want.deadlineNanos - now > 0) {
-                gather(want);
-            } else {
-                open--;
-                want.future.completeExceptionally(failure);
-            }
+            if (timedOut && want.deadlineNanos - now > 0) gather(want);
+            else want.future.completeExceptionally(failure);
         }
     }
 }

@@ -220,6 +220,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     private void tick() {
         assembler.expire();
+        balances.expire();
         tenure.tick();
         status = measure();
     }

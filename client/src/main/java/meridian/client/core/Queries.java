@@ -20,6 +20,8 @@ final class Queries {
     /// After this many, a node that says no at once no longer speeds up the next attempt.
     private static final int EAGER_ATTEMPTS = 3;
 
+    private static final int MOST_DOUBLINGS = 3;
+
     /// Turns a finding into the caller's value, or null unless the anchor's commit proves it and it answers the
     /// question. The anchor itself has been verified.
     @FunctionalInterface
@@ -36,6 +38,7 @@ final class Queries {
         final long deadlineNanos;
         final Check<T> check;
         int attempts;
+        int silences;
         long askedNanos;
         boolean declined;
         Peer.@Nullable Node asked;
@@ -124,6 +127,7 @@ final class Queries {
         if (query == null || query.attempts != attempts) return;
         if (query.asked != null && !query.declined && loop.nanoTime() - query.askedNanos >= patienceNanos(query)) {
             nodes.timedOut(query.asked);
+            query.silences++;
         }
         if (query.deadlineNanos - loop.nanoTime() > 0) {
             attempt(query);
@@ -135,8 +139,12 @@ final class Queries {
     }
 
     /// A page of history is large, and a node holds a question about the feed until there is news.
+    /// Balances come in numbers that can overload a node, so each silence doubles the time before they are asked
+    /// again.
     private long patienceNanos(Open<?> query) {
+        long hedgeNanos = environment.settings().hedgeAfter().toNanos();
+        if (query.question instanceof Question.Balance) return hedgeNanos << Math.min(query.silences, MOST_DOUBLINGS);
         boolean slow = query.route == Nodes.Route.ARCHIVES || query.question instanceof Question.Feed;
-        return environment.settings().hedgeAfter().toNanos() * (slow ? 5 : 1);
+        return hedgeNanos * (slow ? 5 : 1);
     }
 }

@@ -70,7 +70,7 @@ public final class Reads implements Part {
     /// Each account's proof is held until its block is certified.
     private static int weightOf(Query query) {
         return query.question() instanceof Question.Balance balance
-                ? 1 + balance.accounts().size() / 4
+                ? Math.max(1, balance.accounts().size())
                 : 1;
     }
 

@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Message;
+import meridian.protocol.message.Question;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -149,6 +151,25 @@ class GatewayReadsTest {
         consortium.awaitCertificate(alice.pay(bob, 10));
 
         assertEquals(90, balanceOfAlice());
+    }
+
+    @Test
+    void aFloodOfReadsWaitsAtTheGatewayAndIsAllAnswered() {
+        var askedFor = new AtomicInteger();
+        consortium.network().alter(envelope -> {
+            if (envelope.message() instanceof ClientMessage.Query query
+                    && query.question() instanceof Question.Balance balance)
+                askedFor.addAndGet(balance.accounts().size());
+            return List.of(envelope.message());
+        });
+        var reads = IntStream.range(0, 10_000)
+                .mapToObj(_ -> bank.gateway().balance(alice.id(), 0))
+                .toList();
+        consortium.await(
+                "the reads", () -> reads.getLast().isDone() && reads.stream().allMatch(Future::isDone));
+
+        assertTrue(reads.stream().noneMatch(read -> read.isCompletedExceptionally()));
+        assertEquals(10_000, askedFor.get(), "a node had to refuse some");
     }
 
     @Test
