@@ -66,6 +66,20 @@ The durable height that ordering knows now only rises. Scenario:
 `StateTransferTest.aMemberThatStoresOldBlocksJustBeforeItLoadsALaterEpochsStateTakesItsSeat`. Its first two versions passed without the
 fix: the member took its seat before the late sync, and then a second transfer rescued it. The third fails without the fix.
 
+### Tidying the signing record held up the votes
+
+Seed 12086 (`2a094f9`), once in about 7,000. A storm of views left 42 old segments in a member's signing record. Each takes a sync to
+drop, and the first durable block had them all dropped in one task, on the loop that syncs votes. On a slow disk that took 9 s, and
+the bare quorum needed that member.
+
+| Dropping | Longest wait after 400 failed views, with syncs of up to 100 ms |
+|---|---|
+| All in one task | Over 4 s, where the scenario ends |
+| One segment a task, with a chain of tasks for each durable block | 2.1 s |
+| One segment a task, in one chain (chosen) | 0.9 s |
+
+Scenario: `LivenessTest.tidyingUpAfterAStormOfViewsHoldsUpNoVoteForLong`.
+
 ### One slow clock in a bare quorum stalled every view
 
 Seeds 198 (`05b293a`) and 88. Voters refuse a block more than a second ahead of their clock, and leaders stamped their
@@ -112,7 +126,7 @@ without the opening balances never got a state. A block with its parent's time n
 | 912 and three more | A liar's COMMIT first appeared inside a handover, where the checker did not look, so it took a true certificate for a false one | It reads handovers too |
 | 8750 and 18 more in 30,000 | A gateway was killed during its takeover. Its opening reached a leader later and superseded the live writer, as designed, after the run had stopped playing the bank's operator | The operator takes over again, but only once, and only if there was a rival |
 | 10307 | A node wiped five times in ten seconds met the limit on fresh voting keys, which lifts with ledger time, while two of four clocks held that still | Clocks are set alike in the last stage, but only after nodes have caught up and only if one has met that limit |
-| 121 and 1940 | The drill `slander` was not given its identity key, and was aimed at a node that joined after the genesis, which it does not know | It gets the key and a founding member |
+| 121, 1940 and 12653 | The drill `slander` itself threw: without its identity key, when aimed at a node that joined after the genesis, and when its victim had lost its seat | It gets the key and a founding member, and forges for any seat |
 | Swaps | The simulated network did not deliver a node's messages to itself, as the real one does, so four members could not replace one of them | Delivered |
 | Mutants | Two removals seemed caught by seed 198, which failed without them too | The script runs the seed again without the removal |
 | `simulate` | A seed that could not be set up ended its thread, and the command reported the few seeds that had passed | It counts as a failure |

@@ -43,6 +43,8 @@ public final class Journal {
     private final List<Runnable> waiting = new ArrayList<>();
     private @Nullable SigningRecord record;
     private Marks latest = Marks.NONE;
+    private long releasedHeight;
+    private boolean releasing;
     private volatile Marks durable = Marks.NONE;
     private volatile long syncNanos;
 
@@ -76,7 +78,10 @@ public final class Journal {
     }
 
     public void release(long durableHeight) {
-        onDisk(() -> record().release(durableHeight));
+        onDisk(() -> {
+            releasedHeight = durableHeight;
+            if (!releasing) releaseSome();
+        });
     }
 
     /// How long a sync has lately taken.
@@ -109,6 +114,12 @@ public final class Journal {
         syncNanos = (7 * syncNanos + loop.nanoTime() - start) / 8;
         waiting.forEach(Runnable::run);
         waiting.clear();
+    }
+
+    /// Each segment that is dropped takes a sync, so votes get their turn in between.
+    private void releaseSome() {
+        releasing = record().release(releasedHeight);
+        if (releasing) onDisk(this::releaseSome);
     }
 
     private void handOver(Consumer<Opened> then) {

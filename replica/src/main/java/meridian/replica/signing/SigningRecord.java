@@ -144,10 +144,10 @@ public final class SigningRecord {
         marks = latest;
     }
 
-    /// Lets go of blocks that the block log now holds durably.
-    void release(long durableHeight) {
+    /// Lets go of blocks that the block log now holds durably, a segment at a time. Says whether there may be more.
+    boolean release(long durableHeight) {
         while (!kept.isEmpty() && kept.getFirst().height() <= durableHeight) kept.removeFirst();
-        log.dropBefore(
+        return log.dropOneBefore(
                 kept.isEmpty()
                         ? marksPosition
                         : Math.min(marksPosition, kept.getFirst().position()));

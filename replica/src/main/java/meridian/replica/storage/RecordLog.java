@@ -172,13 +172,19 @@ public final class RecordLog implements AutoCloseable {
     /// Drops the segments that lie wholly below `position`. Earlier records may remain, also in
     /// [#replay]. Sync whatever replaces them first.
     public void dropBefore(long position) {
-        for (Long next; (next = bases.higher(start())) != null && next <= position; ) {
-            closeLastRead();
-            spares.recycle(nameOf(start()));
-            bases.removeFirst();
-            // One at a time, or a power loss could bring back an older segment alone and leave a gap.
-            disk.sync();
-        }
+        for (boolean dropped = true; dropped; ) dropped = dropOneBefore(position);
+    }
+
+    /// Drops only the oldest such segment, which takes one sync, and says whether there was one.
+    public boolean dropOneBefore(long position) {
+        Long next = bases.higher(start());
+        if (next == null || next > position) return false;
+        closeLastRead();
+        spares.recycle(nameOf(start()));
+        bases.removeFirst();
+        // One at a time, or a power loss could bring back an older segment alone and leave a gap.
+        disk.sync();
+        return true;
     }
 
     /// Releases the files without syncing.

@@ -71,7 +71,8 @@ public final class Slanderer implements Adversary {
 
     private RestartAnswer fromTheFuture(RestartAnswer answer, Hands hands) {
         var future = new Vote(Vote.Kind.NOTARIZE, answer.epoch(), 1_000_000, 1_000_000_000, Hash.ZERO);
-        var forged = new Signed<>(future, hands.roster().committee().seatOf(victim), sign(hands, future));
+        int seat = Math.max(0, hands.roster().committee().seatOf(victim));
+        var forged = new Signed<>(future, seat, sign(hands, future));
         return new RestartAnswer(answer.nonce(), Long.MAX_VALUE, List.of(forged));
     }
 

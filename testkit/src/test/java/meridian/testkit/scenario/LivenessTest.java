@@ -236,4 +236,25 @@ class LivenessTest {
         consortium.nodes().forEach(deadline::awaitCaughtUp);
         consortium.requireEveryBlockHeld();
     }
+
+    /// Each old segment of a signing record takes a sync to drop, and a storm of views leaves many.
+    @Test
+    void tidyingUpAfterAStormOfViewsHoldsUpNoVoteForLong() {
+        var consortium = Simulation.withSeed(30).start();
+        var doubts = consortium.network().spreadDoubt(_ -> true);
+        var noBlocks = consortium.network().drop(sent -> sent.carries(Proposal.class));
+        consortium.within(Duration.ofMinutes(2)).await("many views", () -> consortium.view() > 400);
+        long stalledAt = consortium.height();
+        consortium.nodes().forEach(node -> node.disk().slowSyncs(ofMillis(100)));
+        doubts.end();
+        noBlocks.end();
+        consortium.await("a certificate", () -> consortium.height() > stalledAt);
+        consortium.awaitService();
+
+        Duration from = consortium.now();
+        var traffic = consortium.startTraffic(10);
+        consortium.runFor(ofSeconds(8));
+        Duration longest = traffic.waitAt(1, consortium.bank(0), from, from.plusSeconds(4));
+        assertTrue(longest.compareTo(ofMillis(1500)) < 0, longest::toString);
+    }
 }
