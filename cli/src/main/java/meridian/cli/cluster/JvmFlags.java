@@ -16,9 +16,6 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static final long MAX_ROOMY_HEAP_MEBIBYTES = 4 * 1024;
     private static final long MAX_ROOMY_SLACK_MEBIBYTES = 3 * 1024;
 
-    /// From this many processes for each core, the optimising compilers alone would keep the host busy for minutes.
-    private static final double STARVED_PROCESSES_PER_CORE = 2.5;
-
     private static final String NO_OPTIMISING_COMPILER = "-XX:TieredStopAtLevel=1";
     private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final String TOUCH_FIRST = "-XX:+AlwaysPreTouch";
@@ -66,7 +63,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     }
 
     private boolean isStarved() {
-        return neighbours >= machine.cores() * STARVED_PROCESSES_PER_CORE;
+        return machine.isStarvedBy(neighbours);
     }
 
     /// No threads of the collector's own, and no memory touched before it is needed.

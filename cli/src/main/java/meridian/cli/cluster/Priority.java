@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
 
 /// When a host is short of CPU, the nodes that nobody waits for give way.
 final class Priority {
     static final int BACKGROUND = 19;
+
+    /// A gateway process talks to every member for each of its banks, which an even share of the CPU cannot carry.
+    private static final int STARVED_NODE = 7;
 
     /// A host's watchers together weigh as much as this many members.
     private static final double WATCHERS_WEIGHT = 2.5;
@@ -19,15 +23,18 @@ final class Priority {
 
     private Priority() {}
 
-    /// A standby may be seated at any moment, and an ordinary user cannot take a niceness back, so only watchers give
-    /// way. They do so together: a lone one that gave way as far as one of forty would hardly run at all.
+    /// A standby may be seated at any moment, and an ordinary user cannot take a niceness back, so it runs as a member
+    /// does. Watchers give way together: a lone one that gave way as far as one of forty would hardly run at all.
     static int niceness(Cluster cluster, Entry process) {
-        if (process.kind() != ProcessKind.WATCHER) return 0;
-        long watchers = cluster.processesOn(process.host()).stream()
+        if (process.kind() == ProcessKind.GATEWAY) return 0;
+        List<Entry> neighbours = cluster.processesOn(process.host());
+        int node = Machine.current().isStarvedBy(neighbours.size()) ? STARVED_NODE : 0;
+        if (process.kind() != ProcessKind.WATCHER) return node;
+        long watchers = neighbours.stream()
                 .filter(neighbour -> neighbour.kind() == ProcessKind.WATCHER)
                 .count();
         long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
-        return Math.clamp(steps, 0, BACKGROUND);
+        return Math.clamp(node + steps, node, BACKGROUND);
     }
 
     static void yieldSession(Process background) throws InterruptedException {
