@@ -49,6 +49,13 @@ but not that members checked each signature, and that is what a watcher is for.
 With these and the [vector hashing](state-tree.md), a watcher profiled at 37, a standby at 32 and a member at 97. That
 was on an overloaded machine with 512-bit vectors, with batches and blocks held to 12 ms or more.
 
+## Memory
+
+After five minutes on separate machines, watchers had reached 780 to 950 MB, and two that then caught up after a pause
+reached 1,030 and 1,045 MB, although the state takes 330. The serial collector lets old garbage fill the largest heap allowed
+before it collects. A smaller limit would leave no room for new accounts, so a watcher now asks for a full collection
+after each 48 MB of growth, within a twentieth of its time. Those take 70 to 130 ms.
+
 ## Wrong guesses
 
 Forcing batches and blocks to 16 ms did not make the 54 nodes fit a machine that lost 12% of its time to other tenants:

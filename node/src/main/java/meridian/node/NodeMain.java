@@ -3,6 +3,7 @@ package meridian.node;
 import java.util.function.BiFunction;
 import meridian.node.hashing.VectorHashing;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.roster.Role;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.JsonLog;
 import meridian.transport.process.Launch;
@@ -30,6 +31,7 @@ public final class NodeMain {
                     genesis,
                     ports.apply(settings, genesis),
                     Fatal::stop);
+            if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
         });
     }
 }
