@@ -57,6 +57,8 @@ final class Outbox {
     private boolean flushPlanned;
     private long progressNanos;
     private long landedNanos;
+    private long resentNanos;
+    private long lastTookNanos;
     private long resendGapNanos;
     private long resentThrough;
     private int resendScale = 1;
@@ -72,6 +74,7 @@ final class Outbox {
         ids = new OpenIds(environment.random().nextLong());
         pace = new BatchPace(settings.batchInterval().toNanos());
         nextSigningNanos = loop.nanoTime();
+        resentNanos = loop.nanoTime();
         landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
     }
 
@@ -172,6 +175,8 @@ final class Outbox {
         inFlightBytes -= parcel.batch().sizeBytes();
         landedNanos = loop.nanoTime();
         pace.certifiedAfter(landedNanos - parcel.signedNanos());
+        // The time before a resend may have been a loss, which says nothing of the ledger's speed.
+        lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);
         if (sequenceOf(parcel) > resentThrough) resendScale = 1;
         progressed();
     }
@@ -187,6 +192,7 @@ final class Outbox {
     boolean resendIfStalled() {
         if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
         progressNanos = loop.nanoTime();
+        resentNanos = progressNanos;
         resendGapNanos = Math.max(resendGapNanos, Math.min(2 * resendGapNanos, LONGEST_RESEND_GAP_NANOS));
         // Landing just what was resent, and nothing after it, shows that more was lost.
         if (sequenceOf(inFlight.element()) == resentThrough + 1)
@@ -251,8 +257,10 @@ final class Outbox {
         inFlightBytes += batch.sizeBytes();
     }
 
+    /// A ledger that is slow is not stalled, and copies would slow it further.
     private void progressed() {
         progressNanos = loop.nanoTime();
-        resendGapNanos = settings.resendAfter().toNanos();
+        resendGapNanos =
+                Math.max(settings.resendAfter().toNanos(), Math.min(2 * lastTookNanos, LONGEST_RESEND_GAP_NANOS));
     }
 }
