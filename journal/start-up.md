@@ -51,3 +51,18 @@ be the lock on the address space, which each call holds and which start-up needs
 begins once the process listens, and pauses between calls.
 
 Writing to each page from Java would avoid that lock, but would crash the process if the collector gave a region back.
+
+## Together
+
+Seven members and a gateway for 30 banks, with 15 million accounts and TLS, on a quiet 32-core virtual machine, in three
+alternating runs. "After" also has a quicker loading of the state, and opens a gateway's banks eight at a time.
+
+| Seconds | Before | After |
+|---|---|---|
+| All killed: from `start` until a payment is certified | 8.8 to 11.4 | 6.2 to 6.5 |
+| `start` of one member | 3.9 to 4.6 | 2.6 |
+| `start` of the gateway | 4.8 to 5.4 | 3.4 to 3.8 |
+| `status`, over 55 connections | 1.7 to 2.7 | 1.3 to 1.6 |
+| `pay` | 1.5 to 1.8 | 1.0 to 1.2 |
+
+What remains of a command is mostly picocli, Jackson and the JDK's TLS, each run once in an interpreter.

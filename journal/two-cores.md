@@ -13,15 +13,20 @@ workload would have been a weaker test, so we read each thread's CPU time from `
 | A watcher at niceness 12 | 1% of a core, so `up` waited a minute for it alone | Watchers give way together, so a lone one does not |
 | Opening 30 banks one by one | 35 s, against an ever busier ledger | Eight at a time |
 | A batch for each transfer | 14 messages and ten signature checks each, so a backlog never drained | A gateway whose oldest batch is 300 ms old sends fewer |
+| A gateway with one process's share | It wanted 35 to 48% of a core for its 30 banks, and got 24% under load | Nodes on such a host run at niceness 7 |
+| Copies of batches | 415 to 485 a second at each member | The first resend waits twice as long as the last batch took, which left about 160 |
+| Certificates announced to gateways | 1,000 a second | Twice a second from each member, not five times |
 
 The leader also paces its blocks by how late they are certified. Garbage collection never mattered.
 
-With the first change alone the demo passed, in 81 s. That was a narrow pass: it failed again when other work shared the
-two cores.
+With the first change alone the demo passed, in 81 s, and we took it for cured. It was a narrow pass. With the first six
+it still failed on two cores that other work shared, and in three runs of three on a quiet but slower machine, with 307
+to 591 of 2,719 transfers unanswered. We had read the gateway's steady 24% as its need, when it was its ration. Counting
+messages by type then showed the copies.
 
 ## What is left
 
-An idle ledger of this size exchanges about 4,900 messages a second, and each costs about 100 µs on either side. A
+Before the last change an idle ledger of this size exchanged about 4,900 messages a second, and each costs about 100 µs on either side. A
 profile is flat, with signatures at 2%: the cost is in waking a thread whose code has left the processor's caches.
 
 | Messages a second, idle | |
