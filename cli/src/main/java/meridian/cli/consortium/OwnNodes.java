@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
@@ -26,6 +28,9 @@ import meridian.transport.process.SettingsFile;
 /// The ledger's membership as the nodes in this folder have executed it. A bank believes its own nodes.
 public final class OwnNodes implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    /// How long the other nodes have once one has answered, so that a paused one does not slow every step.
+    private static final Duration AFTER_THE_FIRST = Duration.ofMillis(400);
+
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     /// More than can be down while the ledger runs, where the folder is a whole sandbox.
@@ -157,9 +162,16 @@ public final class OwnNodes implements AutoCloseable {
                 .map(node -> http.probe(node, "/v1/membership", TIMEOUT)
                         .thenApply(answer -> answer.flatMap(body -> reading(node, body))))
                 .toList();
+        for (var answer : answers) {
+            var _ = answer.thenAccept(reading -> reading.ifPresent(_ -> answers.forEach(OwnNodes::hurry)));
+        }
         return answers.stream()
                 .flatMap(answer -> answer.join().stream())
                 .max(Comparator.comparingLong(Reading::height));
+    }
+
+    private static void hurry(CompletableFuture<Optional<Reading>> answer) {
+        var _ = answer.completeOnTimeout(Optional.empty(), AFTER_THE_FIRST.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private Optional<Reading> reading(Entry node, HttpResponse<byte[]> answer) {
