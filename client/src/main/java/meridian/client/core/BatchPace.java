@@ -2,7 +2,7 @@ package meridian.client.core;
 
 /// How long a batch may gather. Every node checks one signature for each batch, so when the ledger is short of CPU,
 /// fewer and larger batches shorten the wait. The sign of that is the *delay*: how much longer batches take to be
-/// certified than the quickest did.
+/// certified than the quickest lately did.
 final class BatchPace {
     private static final int MAX_STRETCH = 3;
     /// So small that the batches caught by a change of leader hardly move the median.
@@ -12,6 +12,9 @@ final class BatchPace {
     private static final long FAR_BEHIND_NANOS = 300_000_000;
 
     private static final long LONGEST_NANOS = 250_000_000;
+
+    /// The quickest time rises by 10 ms a second, or a longer path, such as to a new leader, would be a delay for good.
+    private static final int FORGETTING_DIVISOR = 100;
 
     private final long leastNanos;
     private long quickestNanos = Long.MAX_VALUE;
@@ -30,8 +33,9 @@ final class BatchPace {
         return leastNanos == 0 ? 0 : Math.max(leastNanos, Math.max(medianDelayNanos / 2, farBehindNanos));
     }
 
-    void certifiedAfter(long tookNanos) {
-        quickestNanos = Math.min(quickestNanos, tookNanos);
+    void certifiedAfter(long tookNanos, long sinceLastNanos) {
+        long allowedNanos = sinceLastNanos / FORGETTING_DIVISOR;
+        quickestNanos = Math.min(quickestNanos, tookNanos - allowedNanos) + allowedNanos;
         long stepNanos = tookNanos - quickestNanos > medianDelayNanos ? STEP_NANOS : -STEP_NANOS;
         medianDelayNanos = Math.clamp(medianDelayNanos + stepNanos, 0, 2 * MAX_STRETCH * leastNanos);
     }

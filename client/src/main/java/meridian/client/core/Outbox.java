@@ -173,8 +173,9 @@ final class Outbox {
         Parcel parcel = inFlight.remove();
         inFlightByHash.remove(parcel.batch().hash());
         inFlightBytes -= parcel.batch().sizeBytes();
-        landedNanos = loop.nanoTime();
-        pace.certifiedAfter(landedNanos - parcel.signedNanos());
+        long sinceLastNanos = loop.nanoTime() - landedNanos;
+        landedNanos += sinceLastNanos;
+        pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
         // The time before a resend may have been a loss, which says nothing of the ledger's speed.
         lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);
         if (sequenceOf(parcel) > resentThrough) resendScale = 1;

@@ -34,6 +34,6 @@ class BatchPaceTest {
     }
 
     private void certify(int batches, long millis) {
-        for (int i = 0; i < batches; i++) pace.certifiedAfter(millis * MILLI);
+        for (int i = 0; i < batches; i++) pace.certifiedAfter(millis * MILLI, 6 * MILLI);
     }
 }
