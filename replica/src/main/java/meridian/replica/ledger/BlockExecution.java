@@ -37,7 +37,7 @@ final class BlockExecution {
     private static final int BYTES_PER_PART = 64_000;
 
     private static final int MAX_PARTS = 32;
-    private static final int FEED_SHARES = 4;
+    private static final int FEED_SHARES = 2;
 
     private final State state;
     private final Banks banks;
@@ -78,7 +78,7 @@ final class BlockExecution {
         Rehash rehash = withAccounts ? state.tree(Table.ACCOUNTS).beginRehash() : null;
         int treeParts = rehash == null ? 0 : rehash.parts();
         // Each share reads the whole block, so the feeds are divided only if they would be the longest part.
-        int shares = withAccounts || block.sizeBytes() < FEED_SHARES * BYTES_PER_PART ? 1 : FEED_SHARES;
+        int shares = withAccounts || block.sizeBytes() < 2 * FEED_SHARES * BYTES_PER_PART ? 1 : FEED_SHARES;
         (shares == 1 && treeParts <= 1 ? Parallel.ONE_THREAD : parallel).run(shares + treeParts, part -> {
             if (part >= shares) requireNonNull(rehash).run(part - shares);
             else FeedEntries.list(block.batches(), stored, effects, banks.size(), digests.share(part, shares));

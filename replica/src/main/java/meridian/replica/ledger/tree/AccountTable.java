@@ -83,12 +83,17 @@ public final class AccountTable {
 
     /// Pulls the accounts in some slots into the cache. A cell may lie across two lines. See [Pages#prefetch].
     public void prefetch(long[] slots, int from, int to) {
-        int sum = 0;
-        for (int i = from; i < to; i++) {
-            long slot = Math.max(0, slots[i]);
-            byte[] page = tree.page(leafOf(slot));
-            sum += page[cellOf(slot)] + page[cellOf(slot) + CELL_BYTES - 1];
+        var pages = new byte[to - from][];
+        var cells = new int[to - from];
+        for (int i = 0; i < cells.length; i++) {
+            long slot = Math.max(0, slots[from + i]);
+            pages[i] = tree.page(leafOf(slot));
+            cells[i] = cellOf(slot);
         }
+        // The fewer instructions lie between two loads, the more of them are in flight.
+        int sum = 0;
+        for (int i = 0; i < cells.length; i++) sum += pages[i][cells[i]];
+        for (int i = 0; i < cells.length; i++) sum += pages[i][cells[i] + CELL_BYTES - 1];
         Pages.keep(sum);
     }
 
