@@ -44,6 +44,10 @@ heights, and it is the writing that is staggered. The heights follow from counte
 A transfer could drop the old state first and save a pass of hashing. Then a liar that offers a true manifest and no
 chunks would leave a member with no state at all. So chunks go to disk while the old state keeps replaying blocks.
 
+A transfer skips history, so it could carry a node across a fork unnoticed. A proof that the new history contains the
+node's last block would need a new message, and a peer that still holds the blocks between. We check the two seams when
+the skipped blocks are filled in. That costs nothing, but comes late, and a node that prunes may never fill the gap.
+
 ## What the measurements changed
 
 Our first thresholds were guesses, and wrong. A standby with an empty disk replayed 8 million transfers, because a
@@ -67,6 +71,4 @@ The first run of `testkit/drills/catch-up` showed three things.
 | Empty disk, with a wrong and a trickling peer | 13.0 | 17.6 |
 | Seat filled, with every standby 5 million behind | 10.9 | 14.1 |
 
-So a cold start misses the 10 s. In the second run it spent about 5 s before listening, 4.6 s until the fetched state
-was loaded, and 7.1 s on replay in code that was still being compiled. Fresher snapshots, by freezing a height on
-request, would remove most of the last part.
+So a cold start missed the 10 s. [Restarts](restart-time.md) has what was done about that.
