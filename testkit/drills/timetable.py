@@ -29,6 +29,8 @@ class Timetable(Deployment):
         self.measuring = None
         self.watches = []
         self.spans = []
+        # Heights of which a receipt is fetched at the end.
+        self.landmarks = []
 
     def offer_load(self, seconds, *options):
         time.sleep(max(0, self.origin - LEAD_S - time.time()))
@@ -119,5 +121,5 @@ class Timetable(Deployment):
             longest = max((step["max_ms"] for step in steps), default=float("nan"))
             print(f"{case},{first:.0f},{end - start:.1f},{statistics.mean(p99s):.0f},{max(p99s):.0f},{longest:.0f},{remark}")
         print(f"whole run,0,{result.get('seconds')},,,{result.get('max_ms')},"
-              f"{result.get('wrong')} wrong; {result.get('unfinished')} unfinished; {result.get('error') or 'checked'}")
+              f"{result.get('wrong')} wrong; {result.get('unfinished')} unfinished; {result.get('error') or 'checked'}", flush=True)
         return self.bench.wait()
