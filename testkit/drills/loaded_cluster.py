@@ -144,10 +144,14 @@ class Load:
         return self.bench.wait()
 
 
-def wait_for(condition):
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition() and time.monotonic() < deadline:
+def wait_for(condition, patience_s=PATIENCE_S):
+    """Says whether it came true."""
+    deadline = time.monotonic() + patience_s
+    while not condition():
+        if time.monotonic() >= deadline:
+            return False
         time.sleep(0.1)
+    return True
 
 
 def come_back(cluster, load, case, name):

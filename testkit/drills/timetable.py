@@ -18,6 +18,7 @@ from loaded_cluster import RATE, Deployment, wait_for
 # For the benchmark to read the balances and warm up.
 LEAD_S = 45
 SIGNING_LAG_MS = 100
+STOPWATCH_S = 180
 
 
 class Timetable(Deployment):
@@ -93,8 +94,8 @@ class Timetable(Deployment):
     def time(self, case, is_over, remark=lambda: ""):
         """Starts a stopwatch, and goes on with the timetable."""
         def watch(start):
-            wait_for(is_over)
-            self.spans.append((start, time.time(), case, remark()))
+            ended = wait_for(is_over, STOPWATCH_S)
+            self.spans.append((start, time.time(), case, remark() if ended else "NEVER ENDED"))
             print(f"{case}: {self.spans[-1][1] - start:.1f} s {self.spans[-1][3]}", file=sys.stderr, flush=True)
 
         if self.observes:

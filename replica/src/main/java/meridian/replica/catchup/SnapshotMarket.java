@@ -1,5 +1,6 @@
 package meridian.replica.catchup;
 
+import meridian.protocol.committee.Committee;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -51,9 +52,12 @@ final class SnapshotMarket {
                 holders(height).size(), context.status().roster().committee().faults() + 1);
     }
 
+    /// A node that is far behind has an old roster, so the handovers say who the members are now.
     private List<Peer.Node> suppliers() {
+        Committee inOffice = context.follower().epochs().current();
         return context.tree().sourcesFor(context.self(), true).stream()
                 .filter(peer -> !shunned.contains(peer))
+                .sorted(Comparator.comparing(peer -> inOffice.seatOf(peer.name()) != Committee.NO_SEAT))
                 .toList();
     }
 
