@@ -31,10 +31,31 @@ These landed together with faster execution, so we cannot say how much each gain
 | Hashing the state once, after the replay, and not while loading | Damage would reach execution before it was noticed |
 | Leaving out the vector hashing's warm-up | On a loaded machine the runs differed more among themselves than with and without it |
 
+## What it came to
+
+| Seconds from the start command, at 60,000/s | Before | One quiet machine | Ten machines in four sites |
+|---|---|---|---|
+| Every node is started | 11.4 and 12.8, after a power loss | about 5.9 | 5.7 |
+| Exactly five, one 5 million behind | 9.9 to 12.8 | 5.9 | 8.6 |
+| Five after an outage in mid-swap | | 4.9 | 9.4 |
+| A standby 5 million behind | 17.6 | | 6.9 |
+| A standby with an empty disk | 14.3 | | 5.3 |
+
+Each new figure is one run. We aimed for 6 s, and a bare quorum on separate machines misses that, because it waits for
+the slowest of five. In the 9.4 s, that member took 3.7 s until it listened, 2.0 to load, and 2.2 to replay 4,480
+blocks; the swap and a change of leader took the rest. In the 8.6 s, the one behind listened after 3.0 s, had the state
+after 7.1, and replayed for 1.1. The largest part is now the start of two JVMs, the command's and the node's.
+
+The drill misled us twice. One stopwatch watched a node that had become a standby, so the "about 5.9" is from the logs.
+And a standby holds only every third snapshot, so the one that served wrong data was never asked for a chunk. All
+standbys are hostile now. Repeating that after several swaps showed that an empty node, which knows only the founding
+roles, fetched from the members in office as if they were standbys. It now goes by the handovers. That repeat is void
+as a measurement: the benchmark sent one bank's transfers to its spare gateway, and they never finished.
+
 ## A member that stays behind
 
 A member was seen to follow the chain on fetched blocks and sign no COMMITs. Once fetching had supplied a block, it went
 on for as long as any certificate was ahead. It now stops at the source's tip, and begins again only when ordering has
 stood still for 0.1 s. We could not make the old rule stick in the simulator, with late votes, late messages of every
 kind or late batches, so we do not know that this was the cause. `commit_lag_ms` in a member's status now shows who
-signs, and the drill times a member's return by it.
+signs, and the drill times a member's return by it: 1.2 s after a pause of 5 s, and 7.0 to 10.6 s after a restart.
