@@ -1,12 +1,12 @@
 package meridian.replica.catchup;
 
-import meridian.protocol.committee.Committee;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.SnapshotOffer;
 

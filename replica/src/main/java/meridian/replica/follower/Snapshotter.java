@@ -31,7 +31,8 @@ final class Snapshotter {
     private static final long MAX_SPREAD_NANOS = Duration.ofSeconds(7).toNanos();
     private static final long MAX_CHUNK_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
     private static final int START_SLOTS = 17;
-    private static final Duration ANCHOR_RETRY = Duration.ofMillis(200);
+    /// Short, or the first node to write, which is ready before the certificate, would slip into the others' turns.
+    private static final Duration ANCHOR_RETRY = Duration.ofMillis(20);
 
     private final Platform platform;
     private final Follower follower;
