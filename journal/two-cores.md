@@ -24,6 +24,10 @@ it still failed on two cores that other work shared, and in three runs of three 
 to 591 of 2,719 transfers unanswered. We had read the gateway's steady 24% as its need, when it was its ration. Counting
 messages by type then showed the copies.
 
+With all of them, on two cores of an otherwise idle virtual machine, it passed three times of three, in 49 to 58 s. It
+certified 163 to 192 transfers a second while the leader was being replaced, with a median wait of 1.1 to 2.1 s, and
+finished the rest within seconds.
+
 ## What is left
 
 Before the last change an idle ledger of this size exchanged about 4,900 messages a second, and each costs about 100 µs on either side. A
