@@ -15,6 +15,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
 import meridian.client.ClientSettings;
+import meridian.client.GatewayState;
 import meridian.client.core.Gateway;
 import meridian.gateway.GatewayProcess;
 
@@ -61,7 +62,7 @@ public final class SdkDoors implements Doors {
             var _ = process.failure().thenAccept(cause -> Terminal.note(entry + " stopped: " + Causes.describe(cause)));
             for (String bank : process.banks()) {
                 Gateway gateway = process.gateway(bank);
-                doors.put(gateway.bank(), new SdkDoor(gateway));
+                if (gateway.status().state() != GatewayState.SPARE) doors.put(gateway.bank(), new SdkDoor(gateway));
             }
         }
     }
