@@ -16,7 +16,7 @@ hand its whole state to another, in pieces that can be checked one by one, witho
 | **A dense array of sorted leaves, each answering for a range of one bank's numbers** | The leaf whose range has the number | Chosen: about 305 MB in all |
 
 It is the indexed tree's idea applied to leaves of 16 accounts. One kind of proof serves for presence and absence. The
-directory from numbers to leaves has a sixteenth of the entries, so it can be two sorted arrays: no hash function to
+directory from numbers to leaves has a sixteenth of the entries, so it can be a sorted structure (first two arrays, now a B+ tree): no hash function to
 attack, no secret key, and little to rebuild after loading. A leaf has the same bytes in memory, in a chunk and in a
 proof, so nothing is encoded before it is hashed.
 
@@ -61,6 +61,8 @@ The machine was too busy by then to show whether that helped: two pairs of runs 
 
 What the other threads find is only a hint, checked against the account's number when it is used. So opening an account
 in the middle of a block needs no special case, and the number of threads cannot change a result.
+
+[execution.md](execution.md) and [state-roots.md](state-roots.md) carry on from here.
 
 ## Snapshots
 
