@@ -44,3 +44,28 @@ has copied the file.
   whose one position does not sum to zero.
 - A node that stopped at a switch of rules showed only as `DOWN`, and one at the wrong address blamed the others' silence.
 - The directory had a CSV reader of its own, which took only commas.
+
+## The drill's runs
+
+| Machine | Steps | Result |
+|---|---|---|
+| 32 cores, load average 80 to 225 | Up to the rolling restart, then stopped for time | 6,226,792 applied, none refused |
+| The same, 100 to 165 | Without the rolling restart and the new and moved nodes | **Failed**: 10,010 refused, then applied |
+| The same, 125 to 190 | The same | **Failed**: 33,176 refused, then applied |
+| 32 cores, idle | All | 2,458,456 applied, none refused |
+
+The second failure's refusals all came in the load's first five seconds, before any maintenance: 20,000 a second met
+members that had started moments before and were starved of CPU, and they changed leader three times in 1.5 s. The first
+run did not record when it was refused, but its logs show the same changes of leader at the same point. Nothing was lost in
+either. We changed neither the drill's load nor the timeouts, so a cold start under full load on a starved machine still refuses.
+
+## The slowest command
+
+`submit` of a million rows from one bank is the slowest ([figures](../docs/commands.md#how-long-commands-take)). Requests
+grew from 5,000 rows to 16,384, the next is encoded while one is in flight, and answers are parsed without a tree. On a busy
+machine that took it from 12.9 s to between 10.4 and 13.7 s, which is within the noise; the command's own CPU time went from
+14.9 to 13.3 s, and `account open` from 13.6 to 11.2 s. We had guessed that the client was the cost. A profile of the
+gateway has no peak: parsing, hashing, ordering and answering each take a share, one after the other.
+
+Two requests in flight would overlap them. But the first may be refused while the second is taken, and a later row would
+then overtake an earlier one. That needs a way to tell the gateway that one request follows another, which we did not build.
