@@ -51,6 +51,28 @@ most four handshakes under way for a bank.
 
 A request costs the gateway 55 to 65 µs on its HTTP threads and the generator about 40, mostly in the kernel.
 
+## On separate machines
+
+Nine machines with 8 cores, in four sites 20 ms apart: seven members and three standbys on five of them, and gateways on
+four. One run of 60 s each, in this order, with no wrong answer.
+
+| Load | Median | p99 | Worst bank's p99 |
+|---|---|---|---|
+| 60,000/s, a minute after the nodes' start | 61 | 76 | 79 |
+| The same beside 120,000 proven reads/s, all served | 61 | 72 | 73 |
+| 60,000/s over HTTPS, one transfer a request | 60 | 74 | 83 |
+| 201,600/s in arrays through one gateway, and 8,400/s through the others | 80 | 146 | 146 |
+| 60,000/s again | 59 | 69 | 70 |
+
+So reads add 5% to the better of the two runs without them. The collapse above was not provoked again, so only a
+simulated flood shows that the window cures it. With everything on one machine, 12 s of warm-up and some of its time lost to the
+host, single requests had a p99 of 9.3 s, and the gateways were still compiling when the measuring began.
+
+A gateway's cost follows its batches and not its transfers, so it grows with the number of banks. With a committee of four
+and two gateway machines, going from 30 banks to 100 at 60,000/s took a member's threads for batches from about 0.4 of a core to
+1.1, and a gateway machine from 2.5 cores to 5.2. The median stayed at 58 ms and the worst bank's p99 went from 64 to 145 ms.
+The process that tunnels each gateway machine's traffic was then using a whole core, which may be the cause.
+
 ## Signature checks that a node can waste
 
 | Option | Why not, or why |
