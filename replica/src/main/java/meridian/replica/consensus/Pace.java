@@ -16,6 +16,9 @@ final class Pace {
     private static final int BLOCKS_PER_DELAY = 3;
     private static final int MAX_WINDOW_BYTES = Voter.MAX_UNCERTIFIED_BYTES / 2;
 
+    /// Without a backlog the window returns to this, or it would stay just wide enough and bite at every hiccup.
+    private static final int OPEN_WINDOW_BYTES = MAX_WINDOW_BYTES / 2;
+
     /// @param limited whether the window kept batches out of it
     private record Proposed(long height, long nanos, int bytes, boolean limited) {}
 
@@ -25,8 +28,7 @@ final class Pace {
     private long quickestNanos = Long.MAX_VALUE;
     private long delayNanos;
 
-    /// A new leader may inherit a backlog, so it starts wide.
-    private long windowBytes = MAX_WINDOW_BYTES / 4;
+    private long windowBytes = OPEN_WINDOW_BYTES;
 
     Pace(OrderingSettings settings, Patience patience) {
         this.settings = settings;
@@ -55,6 +57,7 @@ final class Pace {
             long lateNanos = Math.clamp(tookNanos - networkNanos(), 0, BLOCKS_PER_DELAY * MAX_INTERVAL_NANOS);
             delayNanos += (lateNanos - delayNanos) / 16;
             if (block.limited()) resize(block.bytes(), lateNanos);
+            else if (windowBytes < OPEN_WINDOW_BYTES) resize(block.bytes(), 0);
         }
     }
 
