@@ -56,8 +56,17 @@ latest, whose history root covers the rest.
 state roots, four proofs and a halt on every honest node; five that certified a wrong state raised the alarm on every
 watcher, and `meridian audit` named the same height and signers.
 
-The machine was shared and badly overloaded throughout. Proofs came within 2.6 s even so, also on watchers half a minute
-behind, which is what the separate lane is for. The audit lane's lag was not shown to stay within 2 s.
+Running it on separate machines took several attempts:
+
+- The first put eight watchers on a machine that could not carry them, and was stopped after a minute with those 19 to 26 s
+  behind. Watchers were then spread further.
+- The second counted 26 watchers as late. Its sampler took any failed request for lateness, and reused connections that the
+  server closes when idle, so the true worst lag of that run is unknown. The median was 0.2 s. It also showed the
+  [watchers' memory](watcher-cost.md#memory) passing 1 GB after a pause.
+- Three clusters ran with no load, because a gateway left over from the one before held its port. They were discarded, and
+  the drill now refuses to go on without its benchmark.
+- On an overloaded machine, two forks by four members never happened. Once the accomplices hid their NULLIFYs before the
+  agreed height, which only stopped the ledger. Once the lead passed to an honest member first.
 
 ## A flood as a hiding place
 

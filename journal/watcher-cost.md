@@ -41,7 +41,8 @@ but not that members checked each signature, and that is what a watcher is for.
 ## Fewer signatures and wake-ups
 
 - A gateway signed a batch every 6 ms however slow the ledger was. It now stretches that to half the median delay, up to
-  18 ms. The median moves by fixed small steps, so a change of leader does not disturb it.
+  18 ms. The first version measured the delay from the quickest batch ever, so a farther leader looked like overload for
+  good; a test caught that, and the baseline now rises. The median moves by fixed small steps, so a change of leader does not disturb it.
 - Watchers get their blocks every 100 ms, not every 25.
 - A node that looks for a source tries many watchers, and each such connection was kept and pinged for good, so their
   number tended to the square of the nodes. Unused ones are now closed.
@@ -55,6 +56,13 @@ After five minutes on separate machines, watchers had reached 780 to 950 MB, and
 reached 1,030 and 1,045 MB, although the state takes 330. The serial collector lets old garbage fill the largest heap allowed
 before it collects. A smaller limit would leave no room for new accounts, so a watcher now asks for a full collection
 after each 48 MB of growth, within a twentieth of its time. Those take 70 to 130 ms.
+
+## Where it stands
+
+On separate machines a watcher takes 0.4 to 0.6 of a core and 714 MB. The 54 nodes still do not fit the 32-core machine,
+which has no 512-bit vectors: with all of the above, its audits were 23 s behind after 20 s, and 45 s behind after 58 s.
+The drill failed before it printed that run's waits and memory. The last full figures are from before most of these
+changes: a p99 of 60 to 440 ms from second to second, and 58 GB.
 
 ## Wrong guesses
 
