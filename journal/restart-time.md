@@ -46,11 +46,18 @@ the slowest of five. In the 9.4 s, that member took 3.7 s until it listened, 2.0
 blocks; the swap and a change of leader took the rest. In the 8.6 s, the one behind listened after 3.0 s, had the state
 after 7.1, and replayed for 1.1. The largest part is now the start of two JVMs, the command's and the node's.
 
+The fault run then cut the power of machines that each held a member, a standby and four gateways, and service took
+17 s, twice. That is worse than before, and misses the promise. By then swaps had put two seats on the weakest machine.
+Its logs show no single stall: the fifth voter listened after 9.9 s, had loaded after 13.1 and had replayed after 16.7,
+each step two to four times slower than alone. We did not separate CPU from disk. Starting a host's gateways only once
+its nodes have their state might help, and was not tried.
+
 The drill misled us twice. One stopwatch watched a node that had become a standby, so the "about 5.9" is from the logs.
 And a standby holds only every third snapshot, so the one that served wrong data was never asked for a chunk. All
 standbys are hostile now. Repeating that after several swaps showed that an empty node, which knows only the founding
 roles, fetched from the members in office as if they were standbys. It now goes by the handovers. That repeat is void
-as a measurement: the benchmark sent one bank's transfers to its spare gateway, and they never finished.
+as a measurement: the benchmark sent one bank's transfers to its spare gateway, and they never finished. On a fresh
+cluster the case took 6.8 s on one busy machine, where the p99 went from 32 to 39 ms, and 8.2 s across sites.
 
 ## A member that stays behind
 
@@ -58,4 +65,5 @@ A member was seen to follow the chain on fetched blocks and sign no COMMITs. Onc
 on for as long as any certificate was ahead. It now stops at the source's tip, and begins again only when ordering has
 stood still for 0.1 s. We could not make the old rule stick in the simulator, with late votes, late messages of every
 kind or late batches, so we do not know that this was the cause. `commit_lag_ms` in a member's status now shows who
-signs, and the drill times a member's return by it: 1.2 s after a pause of 5 s, and 7.0 to 10.6 s after a restart.
+signs, and the drill times a member's return by it: 1.2 s after a pause of 5 s, and 7.0 to 10.6 s after a restart, or up to 18.6 s
+while two liars kept their messages from it.
