@@ -44,11 +44,25 @@ needs AVX-512: one of our two kinds of machine has none, which we learnt from a 
 
 | Change | Evidence |
 |---|---|
-| No other thread is woken for fewer than 1,024 changed leaves | Without vectors, blocks of 250 took 4.6 and 4.9 µs of CPU a transfer instead of 5.7 and 6.2, but 0.95 ms instead of 0.55. With vectors they take under 0.5 ms on one thread |
+| No other thread is woken for fewer than 1,024 changed leaves | Without vectors, blocks of 250 took 4.6 and 4.9 µs of CPU a transfer instead of 5.7 and 6.2, but 0.95 ms instead of 0.55. |
 | Changed leaves are listed from two levels of bits | One level meant reading 117 KB for every block, and ten times that with 150 million accounts |
 | An account's place is computed where its leaf has no gaps | Such a leaf never splits. The old guess was checked in memory by one thread and read again by another. Touching the accounts on other threads first made no steady difference |
 | The loads that prefetch accounts have a loop to themselves | Blocks of 25,000 ran 9 to 26% faster in four noisy pairs of runs |
 | A large block's feeds are digested in two shares | One share was 1 ms slower on one machine and no slower on another. Four were no quicker than two |
+
+## All together
+
+`bench-ledger` on five cores of three 8-core virtual machines with AVX-512, one run of each version on each.
+
+| Version | Blocks of 250: CPU for each transfer, µs | Their p50, ms | Blocks of 25,000: million/s | CPU for each, µs |
+|---|---|---|---|---|
+| Before | 8.9, 7.6, 4.2 | 0.78, 0.66, 0.38 | 1.35, 1.32, 2.81 | 2.4, 2.6, 1.2 |
+| After | 5.1, 3.6, 2.5 | 0.96, 0.72, 0.44 | 1.86, 2.15, 3.91 | 1.4, 1.2, 0.7 |
+| After, with vectors off | 5.0, 5.4, 3.7 | 1.00, 1.10, 0.76 | 1.54, 1.28, 2.00 | 1.9, 2.3, 1.5 |
+
+So CPU fell by 40 to 55%, and large blocks are 37 to 62% faster. A small block takes up to 0.2 ms longer, since it stays
+on one thread. Without vectors large blocks gained little, and on the third machine they were 29% slower than before. We
+did not find out why.
 
 ## Numbers chosen by an enemy
 
@@ -69,6 +83,6 @@ same pace as a small one. And a member on its own machine would have touched 15 
 ## What limits it now
 
 In large blocks half of the execution thread's time is applying, and a third of that is waiting for memory. The aim of
-2,500,000/s on five cores was passed only in single runs, on a busy machine. The next step is to hash the inner nodes of
+2,500,000/s on five cores is met on one machine of three. The next step is to hash the inner nodes of
 one block while the next is applied, which needs no copy of the state, since those nodes read no account. It would help
 only while blocks queue, and reads and snapshots would have to wait for both. It is not built.
