@@ -110,6 +110,16 @@ first fix above lets one slow clock hold that time still. The replay at a restar
 without the opening balances never got a state. A block with its parent's time now counts as a tick. Scenario:
 `LivenessTest.snapshotsGoOnWhileAWrongClockHoldsLedgerTimeStill`.
 
+### A longer path passed for a slow ledger
+
+Found by a scenario, not a seed. `LivenessTest.oneMemberDownDoesNotRaiseTheWaitForAsLongAsItIsDown` began to fail, with 77 ms against a
+calm 61, and bisection blamed the change to the signing record above. That change had only moved the dice: with it undone, and on
+every other seed tried, the wait still crept from 61 to about 73 ms in the course of the run, just inside the test's limit.
+
+A gateway lets batches gather for longer when they take longer than its quickest one, which it took for a sign of a ledger short of
+CPU. It never forgot that quickest batch, so any lasting longer path, such as to a leader in another site, stretched the interval
+to its ceiling for good. The quickest time now rises by 10 ms a second. The test is unchanged, and eight seeds of it give 58 to 66 ms.
+
 ### Close calls
 
 - **Leaders that send heartbeats and nothing else** each cost the full 2 s after a storm of views. Among 30,000 seeds the
