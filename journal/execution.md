@@ -74,8 +74,9 @@ shortcut for dense numbers can only decline to answer. [The manual](../docs/ledg
 
 The first run on separate machines had a p99 of 399 ms. The members used about two of their eight cores and kept their
 leader, and the waits came in two spells, of about 40 and 20 s. All 30 gateways ran on one machine, in a load generator
-whose heap had to grow far beyond the part that it had touched. We suspect that, but had no machines to repeat the run.
-On one machine, with that heap fixed, the p99 was 37 ms, and 14 ms in most seconds.
+whose heap had to grow far beyond the part that it had touched. On one busy machine, with that heap fixed, the p99 was 37 ms.
+On separate machines again, with a fixed heap, three machines for the gateways and a later build, it was 64 ms, a snapshot
+included. We did not tell those three changes apart.
 
 Two things grew faster than needed. A snapshot was written in at most 5 s whatever its size, and is now written at the
 same pace as a small one. And a member on its own machine would have touched 15 GB of heap, which is now 10.
