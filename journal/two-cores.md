@@ -26,7 +26,8 @@ messages by type then showed the copies.
 
 With all of them, on two cores of an otherwise idle virtual machine, it passed three times of three, in 49 to 58 s. It
 certified 163 to 192 transfers a second while the leader was being replaced, with a median wait of 1.1 to 2.1 s, and
-finished the rest within seconds.
+finished the rest within seconds. On the kind of machine where it had failed it passed three times too, in 43 to 53 s.
+All of `.ci/run` takes about 11 minutes on two cores.
 
 ## What is left
 
