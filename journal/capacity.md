@@ -57,22 +57,20 @@ fetched too, and longer intervals had cut the relay's rate to a quarter. We did 
   small bank's p99 went from about 340 ms to 470.
 - **A slow SHA-256.** The JDK takes 41 ns for each 64 bytes here, and `-XX:UseAVX=2` changed nothing.
 
-## What limits it now
+## What limited it next
 
-Hashing the state tree is two thirds of execution's CPU time. Applying transfers is a fifth, but on one thread, which
-mostly waits for memory while the hashing threads have nothing to do. The next step would be to apply a block into a
-side table while the block before it is hashed. It is not built, and the goal of 1,700,000/s is not reached.
+Hashing the state tree was two thirds of execution's CPU time: see [execution](execution.md) and
+[state roots](state-roots.md). Healthy leaders were replaced as slow up to 18 times in a run, and a member that fell behind
+spent 90% of a core rescanning blocks that it could not complete: see [pacing](pacing.md).
 
-At 1,000,000/s the slowest of the seven machines did not keep up. The others complained of it, so with a standby it would
-have lost its seat. Healthy leaders were still replaced, mostly as slow: eleven times in the fourth row's run and four
-in the fifth's, warm-up included. Both runs also had over two million retries, most likely in the warm-up.
+After those changes the core saturates at 1.5 to 1.85 million transfers a second, with a third of its cores idle. Three
+things keep a steady rate lower. A snapshot every eight seconds takes capacity away for about three. The slowest member
+of the quorum sets the pace. And the largest bank, with a quarter of the traffic, is near what one gateway takes, so it
+works a backlog off slowly. Rarer snapshots would lengthen a restart, so they were not tried.
 
-The sixth row's run had 18 changes of leader. One machine lost half a core or more to its host, and fell behind. Its ordering
-loop then used 90% of a core, against about 15% on a member that keeps up. We did not find out why, nor how much it explains.
+## Other traffic, before those changes
 
-## Other traffic
-
-Each row is 12 to 20 s after a warm-up, with no wrong answer. Rows with a star ran with 16 threads for the data lane,
+[Performance](../docs/performance.md) has the present figures. Each row is 12 to 20 s after a warm-up, with no wrong answer. Rows with a star ran with 16 threads for the data lane,
 which we tried and did not keep.
 
 | Traffic | Certified/s | p99, ms | Worst bank's p99 | Remarks |

@@ -19,8 +19,24 @@ With the whole deployment at 60,000/s, a killed leader cost a longest wait of 19
 everything by 40 ms 165 ms, and one that censored the smallest bank 207 ms. The 40 ms leader was well inside the timeout,
 and only the comparison removed it.
 
-Needless changes were not counted run by run. One member's log showed none in 8 idle minutes, and none in a calm minute at
-60,000/s on machines that lost 7 to 23% of their busy time to other tenants. A longer or shorter base timeout was not measured.
+## The base timeout, from 10 to 240 ms
+
+The study is commit `133e668`, and the next change removed it. It ran in the simulator, since only there can every
+setting meet the same jitter: seven members in four sites, four banks at 50/s, one seed, one minute, and then a frozen
+leader. It includes no CPU time. Jitter is a random extra delay for each message, up to the figure given. In the last
+column a random member also pauses for up to 150 ms twice a second, as on an overcommitted host.
+
+| Base timeout | Longest wait when the leader freezes, 1 ms of jitter | The same, 20 ms | Needless changes a minute, with 1, 20 or 60 ms of jitter | With pauses: changes, and worst p99 |
+|---|---|---|---|---|
+| 10 ms | 146 ms | 296 ms | 0 | 10, 131 ms |
+| 30 ms | 165 ms | 298 ms | 0 | 11, 155 ms |
+| **60 ms** | 197 ms | 328 ms | 0 | 5, 133 ms |
+| 120 ms | 259 ms | 376 ms | 0 | 2, 132 ms |
+| 240 ms | 371 ms | 496 ms | 0 | 2, 131 ms |
+
+We expected jitter to be the danger, and it is none: the measured round trip grows with it. Pauses are what cause
+needless changes, and even eleven a minute hardly move the p99, because replacing a paused leader costs about as much as
+waiting for it. So the choice is made by the longest wait. 60 ms is the largest of these that meets the goal of 250 ms.
 
 ## Failures and wrong guesses
 
