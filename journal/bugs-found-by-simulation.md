@@ -12,6 +12,7 @@ each bug has a scenario that does not depend on luck.
 | Fifth, stopped for time | 99,579 | 0 | |
 | While the code was made faster, with rotations, suspensions and new banks added | about 30,000, over many builds | 4 | Tidying that held up votes (1), and a drill that threw (3) |
 | Sixth | 100,000 | 0 | |
+| Seventh, after a last change to pacing | 100,000 | 0 | |
 
 No seed has shown a fork, a repeated payment, a wrong answer or an offence by an honest key. One bug lost certified blocks,
 one let a single liar stop the ledger, two stalled a bare quorum, one left a read unavailable, and three came from wrong clocks.
@@ -23,6 +24,10 @@ What the seeds that passed reached:
 | Third | `a649b4a` | 99,997 | 20,023,370 | 30,908,296 | 69,370 | 248,764 | 41,134 | 331,541 | 6.3 s |
 | Fourth | `2b785a9` and `6219246`, half each, with the same product code | 99,999 | 20,023,403 | 30,932,835 | 69,344 | 248,706 | 41,248 | 332,603 | 5.3 s |
 | Sixth | `ff8c9e3` | 100,000 | 20,023,707 | 32,724,376 | 93,956 | 226,359 | 38,759 | 379,741 | 6.5 s |
+
+The seventh search (`f4a02ac`) gave exactly the sixth's counts, down to the number of steps, though the seeds were shared out differently.
+That confirms that runs repeat across machines. It also shows that no seed reaches the one thing that had changed, the size of the
+leader's window.
 
 ## In the ledger
 

@@ -40,8 +40,8 @@ import meridian.testkit.simulation.Traffic;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/// One bank keeps the leader's whole window in flight, which excuses much but not everything. COMMITs travel slowly
-/// here, so that a modest rate fills the window.
+/// One bank keeps over a megabyte in flight, which excuses much but not everything. COMMITs travel slowly
+/// here, so that a modest rate is enough.
 class CongestionTest {
     private static final Duration COMMIT_DELAY = ofMillis(250);
     private static final int BATCH_TRANSFERS = 1000;

@@ -26,7 +26,7 @@ final class RogueBank {
 
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
 
-    /// Only large batches fill a leader's window, and they are costly to simulate.
+    /// Only large batches congest the ledger, and they are costly to simulate.
     private static final double SHARE_WITH_LARGE_BATCHES = 0.1;
 
     private static final int LARGE_BATCH_TRANSFERS = 3000;
