@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator runs no sockets, TLS, HTTP, RocksDB or threads, and its checker knows the protocol. A second check had to
-share neither blind spot, and had to last 15 minutes at 60,000 transfers a second, which is 54 million.
+share neither blind spot, and had to last 30 minutes at 60,000 transfers a second, which is 108 million.
 
 ## Choices
 
@@ -41,3 +41,39 @@ Seed 9 reported a cheat that was proved only after 62.7 s. The drill `skip` show
 happened to be the member that was drilled to conceal evidence. It held the proof after 1.4 s, and a watcher had it
 0.5 s after the concealing ended. No protocol can expose a signature that only an accomplice has seen, so the episode was
 wrong. The run now uses `whisper-skip`, which names its one witness, and picks an honest member for that.
+
+## Thirty minutes on separate machines
+
+**The check works out the quorum.** Whoever cuts the power knows hosts and not seats, and 27 swaps moved the seats in
+this run. So the list of faults names processes, and the check holds it against the committees that it saw. `VerdictTest`
+doctors such lists too.
+
+**The set-up.** Two tracks were drawn from the seed: outages, one after another with 13 s or more between them, and slow
+disks, loss and wrong clocks, which overlapped them freely. Faults on processes named a seat or the leader. Only 13
+machines could be had, so members shared theirs. The draws differ from what ran in small ways: conditions drawn for a whole site
+went, after the first ten minutes, to its members' machines only, and the last four total outages were shortened by the time
+that cutting the power took.
+
+- Power could be cut on one machine at a time. So all processes were frozen within a second of each other, and then each
+  machine lost its unsynced writes. Watchers kept their data on a disk where a power loss is only a kill.
+- That volume holds 8 GiB. Block files that had been sealed for over a minute were moved to another disk and linked, so
+  nodes kept every block and four of them exported the same transfers or balances.
+
+**Resumption missed 10 s eight times.** The worst bank waited 18.4, 18.4, 17.3, 14.9, 21.2 and 20.3 s after the total
+power losses. The first coincided with a disk cap under four seats, which we took for the cause until the second did the
+same without one. In that second one, a member's JVM was up after 3.4 s, listened at 6.4, had loaded its snapshot at 9.3 and
+replayed at 12.4, and the quorum was complete at 16.9. No step stalled: six or seven cold processes shared each machine.
+It is not fixed, and the run was not repeated with an easier layout.
+
+**The list of faults was wrong once.** The first check reported 238 outcomes as certified without a quorum. The eight that
+it printed were of one call, sent at the very moment of a stop that another host had timed. We then measured the recorder's clock 56
+to 186 ms ahead of the members' hosts. With every fault taken as certainly in force 200 ms later, and healing times
+unchanged, the same record gave 30,097 such checks in place of 30,768, none broken, and the same misses of the 10 s.
+
+**Seen and left.**
+
+- Swaps know nothing of sites or machines. At one time four seats were on two machines of one site, and one of the four
+  lost sites took the quorum with it for its 18 s.
+- Rolling the leader's disk back stopped the whole ledger for 4.5 s once. We did not find out why.
+- A wiped gateway's rebuild grows with the ledger: 30 s after 27 minutes.
+- With one node paused, each `enact` took 4 to 6 s and `bank rotate-key` 15 s.
