@@ -74,6 +74,7 @@ unchanged, the same record gave 30,097 such checks in place of 30,768, none brok
 
 - Swaps know nothing of sites or machines. At one time four seats were on two machines of one site, and one of the four
   lost sites took the quorum with it for its 18 s.
-- Rolling the leader's disk back stopped the whole ledger for 4.5 s once. We did not find out why.
+- The whole ledger stopped for 4.5 s just after the leader's disk was rolled back, and in the second run a bank waited 3.3 s
+  after the leader's was wiped. We did not find out why.
 - A wiped gateway's rebuild grows with the ledger: 30 s after 27 minutes.
 - With one node paused, each `enact` took 4 to 6 s and `bank rotate-key` 15 s.
