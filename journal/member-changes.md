@@ -28,7 +28,7 @@ The restart ceremony is an ordinary epoch-ending block, in a view that no commit
 ## What went wrong
 
 - **Two liars evicted an honest member.** In the simulator a lying leader and its accomplice sent one member nothing. It kept up through catching up, more than 250 ms late, and after 30 s the honest members complained of it as slow. Requiring 2f+1 complaints does not help when the lateness is real. Lateness is now excused while the member suspects the leader, at the price that a slow liar can keep its seat. `SwapTest.twoLiarsCannotEvictAnHonestMember` holds it.
-- **Healthy members were replaced as slow at 850,000/s and above.** The ledger runs at the pace of its quickest five, so near its limit the other two trail, and a standby on a like machine would too. We considered judging a burst by how busy the judge's own execution is, but that misses a shortage of network or disk. The leader already enlarges its blocks for any shortage, so lateness and absence now pause while blocks average over 128 KiB. The price is that a slow or idle member keeps its seat for as long as an overload lasts. `MemberWatchTest` holds the rule.
+- **Healthy members were replaced as slow at 850,000/s and above.** The ledger runs at the pace of its quickest five, so near its limit the other two trail, and a standby on a like machine would too. We considered judging a burst by how busy the judge's own execution is, but that misses a shortage of network or disk. The leader already enlarges its blocks for any shortage, so lateness now pauses while blocks average over 128 KiB. Absence paused too at first, which let a member that signed nothing keep its seat for as long as an overload lasted. It now counts from a lag of 10 s, not 2. `MemberWatchTest` holds the rule.
 - **A seat stayed empty for 17.5 s, twice in five kills.** Promoted standbys complained 6 s late or not at all. The judging ran on the execution loop and counted at most 200 ms a tick, to discount its own pauses, so we concluded that a backlog of blocks had slowed its clock. It has its own loop now.
 - **With 4 members nobody was ever replaced** in the simulator, whose network did not deliver a node's message to itself. A member now counts its own attestation directly.
 - **One key was convicted twice.** Each new committee made all its keys answerable again, including that of a convicted member still waiting to be replaced.

@@ -27,9 +27,6 @@ final class Debts {
     /// Shorter than a suspicion lasts, so that a leader cannot keep the voters' doubts from overlapping.
     private static final long INCOMPLETE_GRACE_NANOS = Duration.ofMillis(250).toNanos();
 
-    /// An honest leader orders a batch in vain only while an act is changing its key.
-    private static final int TOLERATED_SKIPPED_BYTES = InFlight.ASSURED_BYTES / 4;
-
     private record Owed(Hash batch, long sinceNanos, boolean relayed, boolean assured) {}
 
     private final Shared shared;
@@ -39,8 +36,6 @@ final class Debts {
     private final Map<Integer, Owed> owed = new HashMap<>();
     private final Set<Bytes> relayedActs = new HashSet<>();
     private long completeNanos;
-    private long inspectedHeight;
-    private long skippedBytes;
 
     Debts(Shared shared) {
         this.shared = shared;
@@ -64,21 +59,7 @@ final class Debts {
             boolean withheld = withholdsBatch(heads, shared.tree().inFlight(tip.hash), proposedNanos, timeoutNanos);
             if (withheld) return Grievance.WITHHOLDING;
         }
-        if (skippedBytes > TOLERATED_SKIPPED_BYTES) return Grievance.PADDING;
         return withholdsAct(now, timeoutNanos) ? Grievance.WITHHOLDING : null;
-    }
-
-    /// Counts what execution will skip in the blocks that are new on this path. Every block passes here before it is
-    /// voted for. Padding would pass for congestion, and every archive would have to keep it.
-    void inspect(Path path) {
-        if (path.height() <= inspectedHeight) return;
-        var _ = path.heads();
-        for (Link link : path.links()) {
-            boolean isNew = link.height() > inspectedHeight
-                    && link.header.view() == shared.guard().view();
-            if (isNew) skippedBytes += link.skippedBytes;
-        }
-        inspectedHeight = path.height();
     }
 
     private boolean withholdsBatch(Heads heads, InFlight inFlight, long proposedNanos, long timeoutNanos) {

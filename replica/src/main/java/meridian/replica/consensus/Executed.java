@@ -3,9 +3,13 @@ package meridian.replica.consensus;
 import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.roster.Roster;
 import meridian.replica.pool.Heads;
 
 /// The last block that this node has executed, which everything in the tree builds on.
-///
-/// @param keyInForce whether a batch's key may pay, as of this block
-public record Executed(long height, Hash block, long timeMillis, Heads heads, Predicate<Batch> keyInForce) {}
+public record Executed(long height, Hash block, long timeMillis, Heads heads, Roster roster) {
+    /// Whether a batch's key may pay, as of this block.
+    Predicate<Batch> keyInForce() {
+        return batch -> roster.mayPay(batch.bank(), batch.header().key());
+    }
+}

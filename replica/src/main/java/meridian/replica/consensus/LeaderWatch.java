@@ -27,6 +27,7 @@ final class LeaderWatch {
     private final Deque<Waiting> unnotarized = new ArrayDeque<>();
     private final Deque<Waiting> unfinalized = new ArrayDeque<>();
 
+    private final Padding padding;
     private Tardiness tardiness;
     private Debts debts;
     private @Nullable Link latest;
@@ -43,6 +44,7 @@ final class LeaderWatch {
         this.finalizer = finalizer;
         this.tardiness = new Tardiness(seat.now());
         this.debts = new Debts(shared);
+        this.padding = new Padding(shared);
         this.congestedUntilNanos = seat.now();
     }
 
@@ -55,6 +57,7 @@ final class LeaderWatch {
 
         tardiness = new Tardiness(enteredNanos);
         debts = new Debts(shared);
+        padding.enteredView();
     }
 
     long inViewNanos() {
@@ -70,7 +73,7 @@ final class LeaderWatch {
     }
 
     void votingOn(Path path) {
-        debts.inspect(path);
+        padding.inspect(path);
     }
 
     /// A leader can also be slow by sending its blocks late to just enough members, which the others see only here.
@@ -135,6 +138,7 @@ final class LeaderWatch {
         if (shared.isLeader()) return null;
         Grievance debt = debts.grievance(latest, proposedNanos, timeoutNanos, congested);
         if (debt != null) return debt;
+        if (padding.isExcessive()) return Grievance.PADDING;
         if (tardiness.isPersistent(now)) return Grievance.SLOW;
         long lagMillis = shared.acceptableTimeMillis() - latest.header.timeMillis() - (now - proposedNanos) / 1_000_000;
         boolean holdsTimeBack = now - enteredNanos > CLOCK_GRACE_NANOS && lagMillis > MAX_CLOCK_LAG_MILLIS;

@@ -15,7 +15,7 @@ import meridian.protocol.vote.Signed;
 /// What this node has seen for itself of one member. No third party's word enters it, so no liar can frame anyone.
 final class Conduct {
     /// A member whose results are this far behind is of no use to a quorum.
-    static final long ABSENT_LAG_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long ABSENT_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final int MAX_WAITING = 2048;
     /// Time spent keeping up pays off this many times as much absence, so restarts that are far apart never add up.
@@ -88,12 +88,16 @@ final class Conduct {
 
     /// Counts a stretch of time in which the ledger ran and the member was this far behind.
     void chargeLag(long elapsedNanos, long lagNanos, Parameters parameters) {
-        long absence = lagNanos >= ABSENT_LAG_NANOS ? elapsedNanos : -RECOVERY_RATE * elapsedNanos;
-        absentNanos = Math.clamp(absentNanos + absence, 0, ceiling(parameters, Parameter.ABSENCE_MILLIS));
+        chargeAbsence(elapsedNanos, lagNanos >= ABSENT_LAG_NANOS, parameters);
         boolean late = excusedNanos == 0 && lagNanos > nanos(parameters, Parameter.LATENESS_MILLIS);
         excusedNanos = Math.max(0, excusedNanos - elapsedNanos);
         long lateness = late ? elapsedNanos : -elapsedNanos;
         lateNanos = Math.clamp(lateNanos + lateness, 0, ceiling(parameters, Parameter.SLOWNESS_MILLIS));
+    }
+
+    void chargeAbsence(long elapsedNanos, boolean absent, Parameters parameters) {
+        long absence = absent ? elapsedNanos : -RECOVERY_RATE * elapsedNanos;
+        absentNanos = Math.clamp(absentNanos + absence, 0, ceiling(parameters, Parameter.ABSENCE_MILLIS));
     }
 
     Optional<Complaint> complaint(Parameters parameters) {

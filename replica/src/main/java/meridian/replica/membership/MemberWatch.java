@@ -25,6 +25,9 @@ final class MemberWatch {
     /// quorum then trail it through no fault of theirs, and a standby on a like machine would do no better.
     private static final int BURST_BLOCK_BYTES = 128 << 10;
 
+    /// Even in a burst, a member that has signed nothing this recent is absent.
+    private static final long BURST_LAG_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final SigningDomain domain;
     private final String self;
     private final long maxStepNanos;
@@ -79,12 +82,13 @@ final class MemberWatch {
             boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
             for (Conduct conduct : others.values()) {
                 conduct.chargeSilence(elapsedNanos);
-                if (!isBurst) conduct.chargeLag(elapsedNanos, conduct.lagNanos(own, nowNanos), parameters);
+                long lagNanos = conduct.lagNanos(own, nowNanos);
+                if (isBurst) conduct.chargeAbsence(elapsedNanos, lagNanos >= BURST_LAG_NANOS, parameters);
+                else conduct.chargeLag(elapsedNanos, lagNanos, parameters);
             }
         }
         lagMillis = lagsOfSigners(nowNanos);
-        own.forgetBefore(
-                nowNanos - 2 * Conduct.ABSENT_LAG_NANOS - Conduct.nanos(parameters, Parameter.LATENESS_MILLIS));
+        own.forgetBefore(nowNanos - BURST_LAG_NANOS - Conduct.nanos(parameters, Parameter.LATENESS_MILLIS));
         var complaints = others.values().stream()
                 .flatMap(conduct -> conduct.complaint(parameters).stream())
                 .toList();

@@ -3,6 +3,7 @@ package meridian.replica.seat;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import meridian.protocol.chain.Batch;
@@ -28,12 +29,29 @@ final class BatchChecks {
 
     private static final class Stream {
         final AtomicLong arrivedNanos;
+        final CheckCredit credit;
+
+        /// Picks the loop. The sequence would let a bank aim all its batches at one.
+        final AtomicInteger queued = new AtomicInteger();
 
         /// By sequence. A hash covers its batch's signature, so a batch that is sent again needs no second check.
         final AtomicReferenceArray<Hash> signed = new AtomicReferenceArray<>(REMEMBERED_BATCHES);
 
         Stream(long arrivedNanos) {
             this.arrivedNanos = new AtomicLong(arrivedNanos);
+            this.credit = new CheckCredit(arrivedNanos);
+        }
+
+        boolean remembers(Batch batch) {
+            return batch.hash().equals(signed.get(placeOf(batch)));
+        }
+
+        void remember(Batch batch) {
+            signed.set(placeOf(batch), batch.hash());
+        }
+
+        private static int placeOf(Batch batch) {
+            return Math.floorMod(batch.header().sequence(), REMEMBERED_BATCHES);
         }
     }
 
@@ -54,26 +72,45 @@ final class BatchChecks {
         Batch batch = pooled.batch();
         long nowNanos = pooled.arrivedNanos();
         Stream stream = streams.computeIfAbsent(batch.bank(), _ -> new Stream(nowNanos - STREAM_GAP_NANOS));
+        if (!stream.credit.tryTake(nowNanos)) return;
         if (nowNanos - stream.arrivedNanos.getAndSet(nowNanos) >= STREAM_GAP_NANOS) {
-            if (isSigned(batch)) arrivals.add(pooled);
+            if (passes(batch, stream, nowNanos)) arrivals.add(pooled);
             return;
         }
-        Loop loop =
-                platform.loop("checks-" + Math.floorMod(batch.header().sequence() / RUN_BATCHES + batch.bank(), LOOPS));
+        int run = stream.queued.getAndIncrement() / RUN_BATCHES;
+        Loop loop = platform.loop("checks-" + Math.floorMod(run + batch.bank(), LOOPS));
         loop.post(() -> {
-            if (!isSigned(batch)) return;
+            if (!passes(batch, stream, loop.nanoTime())) return;
             arrivals.delayed(pooled.arrivedNanos(), loop.nanoTime());
             arrivals.add(pooled);
         });
     }
 
+    /// The pool has taken a batch that came through [#check], so its check was not wasted.
+    void pooled(Batch batch) {
+        Stream stream = streams.get(batch.bank());
+        if (stream != null) stream.credit.giveBack();
+    }
+
     /// Checks any batch on the caller's thread.
     boolean isSigned(Batch batch) {
         Stream stream = streams.get(batch.bank());
-        if (stream == null) return batch.isSigned(domain);
-        int place = Math.floorMod(batch.header().sequence(), REMEMBERED_BATCHES);
-        if (!batch.hash().equals(stream.signed.get(place)) && !batch.isSigned(domain)) return false;
-        stream.signed.set(place, batch.hash());
+        if (stream != null && stream.remembers(batch)) return true;
+        boolean signed = batch.isSigned(domain);
+        if (signed && stream != null) stream.remember(batch);
+        return signed;
+    }
+
+    private boolean passes(Batch batch, Stream stream, long nowNanos) {
+        if (stream.credit.isMuted(nowNanos)) return false;
+        if (stream.remembers(batch)) {
+            stream.credit.giveBack();
+        } else if (batch.isSigned(domain)) {
+            stream.remember(batch);
+        } else {
+            stream.credit.mute(nowNanos);
+            return false;
+        }
         return true;
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
     private static final int MAX_WAITING_BYTES = 16 << 20;
     private static final int VOTE_WEIGHT_BYTES = 16 << 10;
-    private static final long MUTE_NANOS = Duration.ofSeconds(2).toNanos();
+    static final long MUTE_NANOS = Duration.ofSeconds(2).toNanos();
 
     /// Receives on the ordering loop.
     interface Handler {

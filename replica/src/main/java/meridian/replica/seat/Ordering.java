@@ -59,6 +59,7 @@ public final class Ordering implements Part {
     private final Set<PublicKey> cheats = new HashSet<>();
     private final Journal journal;
     private final Fence fence;
+    private final BatchChecks checks;
     private final Intake intake;
     private final Router router;
     private final ActDesk actDesk;
@@ -83,8 +84,9 @@ public final class Ordering implements Part {
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes());
         fence = new Fence(platform, loop, domain, self, journal, this::reconsiderSeat);
-        var arrivals = new Arrivals(pooled -> admit(pooled, false), () -> loop.post(this::advance));
-        intake = new Intake(loop, batches, new BatchChecks(platform, domain, arrivals), this::handle);
+        var arrivals = new Arrivals(this::admitChecked, () -> loop.post(this::advance));
+        checks = new BatchChecks(platform, domain, arrivals);
+        intake = new Intake(loop, batches, checks, this::handle);
         router = new Router(platform.network(), execution);
         feed = new ResultFeed(platform.loop("results"), platform.network());
         var acts = new ActPool();
@@ -218,9 +220,14 @@ public final class Ordering implements Part {
         if (forgeries.forgeries() > forgedBefore) intake.mute(from);
     }
 
-    private void admit(Pooled pooled, boolean urgent) {
-        if (standing != null && standing.mayPay(pooled.batch())) batches.add(pooled, urgent);
+    private void admitChecked(Pooled pooled) {
+        if (admit(pooled, false)) checks.pooled(pooled.batch());
+    }
+
+    private boolean admit(Pooled pooled, boolean urgent) {
+        boolean added = standing != null && standing.mayPay(pooled.batch()) && batches.add(pooled, urgent);
         if (term != null) term.consensus().arrived(pooled.batch());
+        return added;
     }
 
     private void advance() {

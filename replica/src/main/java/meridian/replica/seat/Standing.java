@@ -19,6 +19,6 @@ public record Standing(Commit commit, List<ChainHead> heads, Roster roster) {
     }
 
     Executed asRoot() {
-        return new Executed(height(), commit.block(), commit.timeMillis(), new Heads(heads), this::mayPay);
+        return new Executed(height(), commit.block(), commit.timeMillis(), new Heads(heads), roster);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Committed;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,8 @@ class MemberWatchTest {
     private static final int SMALL_BLOCK = 20 << 10;
     private static final int LARGE_BLOCK = 1 << 20;
     private static final int LATE = 3;
+    private static final int FAR_BEHIND = 15;
+    private static final int IDLE = 1000;
     private static final int DEAD = Integer.MAX_VALUE;
 
     private final Consortium consortium = new Consortium(1);
@@ -39,6 +42,12 @@ class MemberWatchTest {
         assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(7, LARGE_BLOCK, DEAD));
     }
 
+    @Test
+    void aBurstExcusesSecondsOfLagButNotAMemberThatTalksAndSignsNothing() {
+        assertEquals(List.of(), run(60, LARGE_BLOCK, FAR_BEHIND));
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.ABSENT)), run(30, LARGE_BLOCK, IDLE));
+    }
+
     /// The complaints at the end of a stretch in which only `node-7` trails, by so many blocks.
     private List<Complaint> run(int seconds, int blockBytes, int trailingBlocks) {
         List<Complaint> complaints = List.of();
@@ -48,6 +57,7 @@ class MemberWatchTest {
             watch.executed(commits.getLast(), blockBytes, height * STEP.toNanos());
             for (int member = 2; member < 7; member++) sign(member, height);
             if (height > trailingBlocks) sign(7, height - trailingBlocks);
+            if (trailingBlocks != DEAD) watch.received("node-7", new Heartbeat(1, 1, false, 0, 0, 0, 0));
             complaints = watch.look(consortium.roster(), height * STEP.toNanos());
         }
         return complaints;

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -28,6 +29,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Censor;
@@ -111,6 +113,27 @@ class CongestionTest {
 
         padder.padding = Stream.generate(this::nextBatch).limit(4).toList();
         consortium.within(ofMillis(300)).await("another leader", () -> consortium.view() > 1);
+    }
+
+    /// The leader hears of each finalization late, so it goes on ordering what the voters know to be void.
+    @Test
+    void aBankThatRevokesItsKeyInMidStreamCannotFrameTheLeader() {
+        congest();
+        Bank bank = consortium.roster().bank(giant.bank());
+        consortium
+                .network()
+                .delay(envelope -> envelope.isTo(leader) && Plots.isVote(envelope, Vote.Kind.FINALIZE), ofMillis(100));
+
+        Plots.enact(
+                consortium,
+                leader,
+                new Change.RevokeKey(bank.name(), giant.key().key()),
+                List.of(bank));
+        consortium.runFor(ofMillis(10));
+        Stream.generate(this::nextBatch).limit(8).forEach(batch -> giant.submit(batch, consortium.members()));
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(1, consortium.view());
     }
 
     private void congest() {

@@ -6,16 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import meridian.protocol.act.Change;
-import meridian.protocol.act.Proposal;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.roster.Bank;
-import meridian.protocol.wire.Bytes;
 import meridian.replica.membership.RulesVersion;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
@@ -98,14 +95,6 @@ class GovernanceTest {
     }
 
     private void enact(Change change, List<Bank> approvers) {
-        var proposal =
-                new Proposal(1, consortium.chain().commitAt(consortium.height()).timeMillis() + 60_000, change);
-        Bytes act = consortium.approved(proposal, approvers);
-        assertEquals(
-                Optional.empty(),
-                consortium.node("standby-1").replica().membership().submit(act));
-        consortium.await(
-                "it takes effect",
-                () -> SwapTest.acts(consortium).stream().anyMatch(deed -> deed.startsWith(change.describe())));
+        Plots.enact(consortium, consortium.node("standby-1"), change, approvers);
     }
 }

@@ -1,11 +1,17 @@
 package meridian.testkit.scenario;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.simulation.Consortium;
@@ -38,6 +44,16 @@ final class Plots {
                     .forEach(signed -> statements.add(signed.statement()));
         });
         return statements;
+    }
+
+    /// Has a node offer the change with these banks' approvals, and waits until it takes effect.
+    static void enact(Consortium consortium, SimNode through, Change change, List<Bank> approvers) {
+        var proposal =
+                new Proposal(1, consortium.chain().commitAt(consortium.height()).timeMillis() + 60_000, change);
+        assertEquals(Optional.empty(), through.replica().membership().submit(consortium.approved(proposal, approvers)));
+        consortium.await(
+                "it takes effect",
+                () -> SwapTest.acts(consortium).stream().anyMatch(deed -> deed.startsWith(change.describe())));
     }
 
     static boolean isVote(Envelope envelope, Vote.Kind kind) {

@@ -1,0 +1,63 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.scenario.Plots.assertServes;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.wire.Reader;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.RogueGateway;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+
+/// A bank sends more than the members can check, and none of it can be ordered. Members allow a leader for their own
+/// lag in checking, so this must not build one up.
+class HostileBankTest {
+    private static final Duration CHECK_COST = Duration.ofNanos(200_000);
+    private static final int BATCHES_PER_MILLISECOND = 40;
+
+    private final Consortium consortium = Simulation.withSeed(1).banks(3).start();
+    private final RogueGateway rogue = consortium.turnRogue(consortium.bank(2));
+
+    @Test
+    void aStreamOfForgeriesDoesNotKeepAFrozenLeaderInOffice() {
+        Batch genuine = unorderable(1);
+        byte[] forged = genuine.encoded();
+        forged[forged.length - 1]++;
+        assertLeavesAFrozenLeaderDespite(List.of(Reader.decode(forged, Batch::read), genuine));
+    }
+
+    @Test
+    void norDoesAStreamOfRivalsThatAreWellSigned() {
+        assertLeavesAFrozenLeaderDespite(List.of(unorderable(1), unorderable(2)));
+    }
+
+    private void assertLeavesAFrozenLeaderDespite(List<Batch> batches) {
+        consortium.members().forEach(member -> member.starve(CHECK_COST));
+        stream(batches, consortium.now().plusSeconds(2));
+        consortium.runFor(ofSeconds(2));
+        long view = consortium.view();
+
+        consortium.leader().pause();
+
+        consortium.within(ofMillis(300)).await("another leader", () -> consortium.view() > view);
+        assertServes(consortium);
+    }
+
+    private void stream(List<Batch> batches, Duration until) {
+        for (int sent = 0; sent < BATCHES_PER_MILLISECOND; sent++)
+            rogue.submit(batches.get(sent % batches.size()), consortium.members());
+        if (consortium.now().compareTo(until) < 0) consortium.after(ofMillis(1), () -> stream(batches, until));
+    }
+
+    private Batch unorderable(int id) {
+        return rogue.sign(new ChainHead(1000, Hash.ZERO, Hash.ZERO), List.of(new Operation.Cancel(new UUID(0, id))));
+    }
+}
