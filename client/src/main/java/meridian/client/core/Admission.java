@@ -90,7 +90,7 @@ final class Admission {
     /// order.
     private boolean replay() {
         OpenIds open = outbox.ids();
-        int handle = open.find(cursor.idHigh(), cursor.idLow());
+        long handle = open.find(cursor.idHigh(), cursor.idLow());
         if (handle != OpenIds.ABSENT) {
             Parcel parcel = open.parcel(handle);
             int slot = open.slot(handle);

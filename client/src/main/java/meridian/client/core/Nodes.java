@@ -2,10 +2,12 @@ package meridian.client.core;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.port.Loop;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Nodes {
     /// A node that let a question time out is passed over for this long.
     private static final long AVOID_NANOS = 2_000_000_000L;
+
+    /// A member that is not connected this long after the last one that was is taken to be down.
+    private static final long CONNECTING_NANOS = 300_000_000;
 
     enum Route {
         /// A standby, since members are busy with payments and watchers hear of a block last. Every third attempt goes
@@ -58,12 +63,15 @@ final class Nodes {
     private final Loop loop;
     private final Map<Peer.Node, Long> slowNanos = new HashMap<>();
     private final SequencedSet<Peer.Node> gone = new LinkedHashSet<>();
+    private final Set<Peer.Node> everConnected = new HashSet<>();
     private final Pool followers;
     private final Pool standbys;
     private final Pool members;
+    private long lastArrivalNanos;
 
     Nodes(Environment environment, Committee committee) {
         loop = environment.loop();
+        lastArrivalNanos = loop.nanoTime();
         followers = new Pool(environment.random().nextInt());
         standbys = new Pool(environment.random().nextInt());
         members = new Pool(environment.random().nextInt());
@@ -121,7 +129,14 @@ final class Nodes {
         slowNanos.put(peer, loop.nanoTime());
     }
 
+    /// Whether some member has never been connected, and may be about to be. Each node prolongs this once at most.
+    boolean areMembersConnecting() {
+        return loop.nanoTime() - lastArrivalNanos < CONNECTING_NANOS && !everConnected.containsAll(members.peers);
+    }
+
     void connected(Peer.Node peer) {
+        boolean isFirst = everConnected.isEmpty();
+        if (everConnected.add(peer) && (isFirst || members.peers.contains(peer))) lastArrivalNanos = loop.nanoTime();
         gone.remove(peer);
         slowNanos.remove(peer);
     }

@@ -2,93 +2,110 @@ package meridian.client.core;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
 /// Where each id is that has been accepted but is not yet in the index: a table with linear probing that neither
 /// allocates nor boxes for an entry. It holds only a hash of each id, so a search for a new one reads a single cache
 /// line. The id itself is in its parcel.
+///
+/// Ids are numbered as they come, and leave in the same order. So forgetting a parcel only moves a floor, and the cells
+/// below it are swept out when the table is next rebuilt.
 final class OpenIds {
-    static final int ABSENT = -1;
+    static final long ABSENT = -1;
     private static final int LEAST_CAPACITY = 16;
 
     private final long seed;
 
-    /// The hash in the high half and the slot plus one in the low half, or zero if the cell is empty.
+    /// By the number of their first id.
+    private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
+
+    /// The hash in the high half and the low half of the id's number, or zero if the cell is empty.
     private long[] cells = new long[LEAST_CAPACITY];
 
-    private @Nullable Parcel[] parcels = new Parcel[LEAST_CAPACITY];
-    private int size;
+    private int usedCells;
+    private long floor;
+    private long next;
 
     OpenIds(long seed) {
         this.seed = seed;
     }
 
-    /// A handle for [#parcel] and [#slot] that is good until the next change, or [#ABSENT].
-    int find(long high, long low) {
-        int hash = (int) IdHash.of(seed, high, low);
-        for (int cell = hash & mask(); cells[cell] != 0; cell = (cell + 1) & mask()) {
-            if (hashOf(cells[cell]) == hash && parcel(cell).hasId(slot(cell), high, low)) return cell;
+    /// A handle for [#parcel] and [#slot] that is good until its parcel is forgotten, or [#ABSENT].
+    long find(long high, long low) {
+        int hash = hash(high, low);
+        for (int cell = home(hash); cells[cell] != 0; cell = after(cell)) {
+            if (hashOf(cells[cell]) != hash) continue;
+            long number = numberOf(cells[cell]);
+            if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
         }
         return ABSENT;
     }
 
-    Parcel parcel(int handle) {
-        return requireNonNull(parcels[handle]);
+    Parcel parcel(long handle) {
+        return requireNonNull(parcels.floorEntry(handle)).getValue();
     }
 
-    int slot(int handle) {
-        return (int) cells[handle] - 1;
+    int slot(long handle) {
+        return (int) (handle - parcel(handle).firstNumber());
     }
 
-    /// Adds an id that is absent, and that the parcel holds in this slot.
+    /// Adds an id that is absent, and that the parcel holds in this slot. A parcel's ids come together and in order.
     void put(long high, long low, Parcel parcel, int slot) {
-        if (2 * ++size > cells.length) resize(2 * cells.length);
-        insert((IdHash.of(seed, high, low) << Integer.SIZE) | (slot + 1), parcel);
+        if (slot == 0) {
+            parcel.numberFrom(next);
+            parcels.put(next, parcel);
+        }
+        if (2 * usedCells >= cells.length) rebuild();
+        insert(((long) hash(high, low) << Integer.SIZE) | Integer.toUnsignedLong((int) next++));
     }
 
-    void remove(long high, long low) {
-        int hole = find(high, low);
-        if (hole == ABSENT) return;
-        // Move back each later entry whose probe passes the hole, so that no search stops short.
-        for (int cell = (hole + 1) & mask(); cells[cell] != 0; cell = (cell + 1) & mask()) {
-            if (((cell - hashOf(cells[cell])) & mask()) >= ((cell - hole) & mask())) {
-                cells[hole] = cells[cell];
-                parcels[hole] = parcels[cell];
-                hole = cell;
-            }
-        }
-        cells[hole] = 0;
-        parcels[hole] = null;
-        size--;
+    /// Forgets the ids of this parcel and of all before it.
+    void forgetThrough(Parcel parcel) {
+        floor = Math.max(floor, parcel.firstNumber() + parcel.count());
+        parcels.headMap(floor).clear();
     }
 
     /// Gives back the memory that a burst took.
     void trim() {
-        if (cells.length > LEAST_CAPACITY && size < cells.length / 16) resize(cells.length / 2);
+        if (cells.length > LEAST_CAPACITY && next - floor < cells.length / 32) rebuild();
     }
 
-    private int mask() {
-        return cells.length - 1;
+    /// Odd, so that no entry is zero.
+    private int hash(long high, long low) {
+        return (int) IdHash.of(seed, high, low) | 1;
+    }
+
+    /// Cells are in the order of their hashes, so a rebuild writes them almost in sequence.
+    private int home(int hash) {
+        return IdHash.within((long) hash << Integer.SIZE, cells.length);
+    }
+
+    private int after(int cell) {
+        return cell + 1 == cells.length ? 0 : cell + 1;
     }
 
     private static int hashOf(long entry) {
         return (int) (entry >>> Integer.SIZE);
     }
 
-    private void insert(long entry, @Nullable Parcel parcel) {
-        int cell = hashOf(entry) & mask();
-        while (cells[cell] != 0) cell = (cell + 1) & mask();
-        cells[cell] = entry;
-        parcels[cell] = parcel;
+    /// No entry outlasts 2^31 later ones, since a rebuild comes far sooner.
+    private long numberOf(long entry) {
+        return next + ((int) entry - (int) next);
     }
 
-    private void resize(int capacity) {
-        var oldCells = cells;
-        var oldParcels = parcels;
-        cells = new long[capacity];
-        parcels = new Parcel[capacity];
-        for (int cell = 0; cell < oldCells.length; cell++) {
-            if (oldCells[cell] != 0) insert(oldCells[cell], oldParcels[cell]);
+    private void insert(long entry) {
+        int cell = home(hashOf(entry));
+        while (cells[cell] != 0) cell = after(cell);
+        cells[cell] = entry;
+        usedCells++;
+    }
+
+    private void rebuild() {
+        long[] old = cells;
+        cells = new long[Math.toIntExact(LEAST_CAPACITY + 4 * (next - floor))];
+        usedCells = 0;
+        for (long entry : old) {
+            if (entry != 0 && numberOf(entry) >= floor) insert(entry);
         }
     }
 }

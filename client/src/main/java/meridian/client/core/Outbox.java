@@ -182,10 +182,9 @@ final class Outbox {
         progressed();
     }
 
+    /// The index has one more parcel. It takes them in order, though the news may come in another.
     void indexed(Parcel parcel) {
-        for (var cursor = new OperationCursor(0, parcel.batch().operations()); cursor.next(); ) {
-            ids.remove(cursor.idHigh(), cursor.idLow());
-        }
+        ids.forgetThrough(parcel);
     }
 
     /// Sends the oldest batches again if nothing has landed for a while, and says whether it did. A backlog that moves,

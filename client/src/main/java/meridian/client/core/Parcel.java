@@ -44,6 +44,7 @@ final class Parcel {
     private byte[] operations;
     private int[] offsets = new int[4];
     private int count;
+    private long firstNumber;
     private @Nullable Batch batch;
     private @Nullable Link result;
 
@@ -58,6 +59,15 @@ final class Parcel {
 
     int count() {
         return count;
+    }
+
+    /// The number that [OpenIds] gave its first id.
+    long firstNumber() {
+        return firstNumber;
+    }
+
+    void numberFrom(long first) {
+        firstNumber = first;
     }
 
     int sizeBytes() {

@@ -36,6 +36,9 @@ final class Tenure implements BankChain.Listener {
     /// Beyond those queued: room for a full window, and for retries that wait on it.
     private static final int WAITING_BEYOND_QUEUE = 500_000;
 
+    /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
+    private static final int INDEX_SLACK = 5;
+
     interface Listener {
         void stateChanged();
 
@@ -119,7 +122,7 @@ final class Tenure implements BankChain.Listener {
     /// What this gateway knows of an id, or null.
     @Nullable
     Answer find(long idHigh, long idLow) {
-        int handle = outbox.ids().find(idHigh, idLow);
+        long handle = outbox.ids().find(idHigh, idLow);
         if (handle != OpenIds.ABSENT)
             return outbox.ids().parcel(handle).answerAt(outbox.ids().slot(handle));
         try {
@@ -162,13 +165,16 @@ final class Tenure implements BankChain.Listener {
     void tick() {
         if (!isLive()) return;
         if (outbox.resendIfStalled()) chain.probe();
+        openIfReady();
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
         if (state != WRITING || outbox.oldest() == null) chain.catchUp();
         outbox.ids().trim();
     }
 
+    /// These members have just connected, or joined the committee.
     void resendTo(Collection<Peer.Node> members) {
         outbox.resendTo(members);
+        openIfReady();
     }
 
     /// Takes what a member claims is in a certified block.
@@ -210,9 +216,7 @@ final class Tenure implements BankChain.Listener {
 
     @Override
     public void advanced() {
-        if (state == OPENING && opening == null && chain.isCurrent()) {
-            opening = outbox.open(chain.marker().head().opening());
-        }
+        openIfReady();
         outbox.flush();
     }
 
@@ -235,6 +239,13 @@ final class Tenure implements BankChain.Listener {
         if (state == WRITING || state == OPENING) enter(OPENING);
     }
 
+    /// Members take a bank whose batches reach only some of them for a cheat, so it waits for those still connecting.
+    private void openIfReady() {
+        if (state == OPENING && opening == null && chain.isCurrent() && !nodes.areMembersConnecting()) {
+            opening = outbox.open(chain.marker().head().opening());
+        }
+    }
+
     private void admit(Submission submission) {
         try {
             Admission.admit(environment.store(), outbox, submission, denial());
@@ -247,7 +258,7 @@ final class Tenure implements BankChain.Listener {
     private @Nullable Denial denial() {
         if (state != WRITING) return Denial.NOT_THE_WRITER;
         if (!hasQuorum()) return Denial.NO_QUORUM;
-        int backlog = outbox.queuedOperations() + chain.unindexedOperations();
+        int backlog = outbox.queuedOperations() + chain.unindexedOperations() / INDEX_SLACK;
         boolean full = backlog >= environment.settings().maxQueuedOperations();
         return full || outbox.isBackedUp() ? Denial.OVERLOADED : null;
     }

@@ -25,17 +25,24 @@ final class HashLog {
         hashes.putLong(hash);
     }
 
+    /// Those added since [#begin].
+    LongBuffer hashes() {
+        return hashes.slice(0, hashes.position()).asLongBuffer();
+    }
+
     void appendTo(WriteBatch write, long idsBefore) throws RocksDBException {
         if (hashes.position() > 0) write.put(key(idsBefore), Arrays.copyOf(hashes.array(), hashes.position()));
     }
 
-    /// Adds every logged hash to a filter for as long as `wanted` holds, and returns their number.
-    static long replay(RocksIterator records, BooleanSupplier wanted, IdFilter filter) throws RocksDBException {
+    /// Adds the hashes that were logged after the first `idsBefore` to a filter for as long as `wanted` holds, and
+    /// returns their number.
+    static long replay(RocksIterator records, long idsBefore, BooleanSupplier wanted, IdFilter filter)
+            throws RocksDBException {
         long count = 0;
-        for (records.seek(key(0)); records.isValid() && wanted.getAsBoolean(); records.next()) {
+        for (records.seek(key(idsBefore)); records.isValid() && wanted.getAsBoolean(); records.next()) {
             LongBuffer logged = ByteBuffer.wrap(records.value()).asLongBuffer();
             count += logged.remaining();
-            while (logged.hasRemaining()) filter.add(logged.get());
+            filter.addAll(logged);
         }
         records.status();
         return count;

@@ -1,13 +1,15 @@
 package meridian.client.store;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.LongBuffer;
 import meridian.client.core.IdHash;
 
 /// A Bloom filter that keeps all of an id's bits in one word, so that "never seen", the answer for nearly every
-/// transfer, costs one read of memory instead of a call into RocksDB. Safe for any number of threads.
+/// transfer, costs one read of memory instead of a call into RocksDB.
+///
+/// One thread adds at a time, with plain writes, which lets the processor wait for many words at once. Bits are only
+/// ever
+/// set, so a reader that races with it still sees every addition that happened before its read.
 final class IdFilter {
-    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int BITS_WHEN_BUILT = 32;
     private static final int BITS_WHEN_FULL = 14;
     private static final int LEAST_WORDS = 1 << 14;
@@ -28,12 +30,16 @@ final class IdFilter {
 
     /// Takes an [IdHash].
     void add(long hash) {
-        var _ = (long) WORDS.getAndBitwiseOr(words, wordOf(hash), bitsOf(hash));
+        words[wordOf(hash)] |= bitsOf(hash);
+    }
+
+    void addAll(LongBuffer hashes) {
+        for (int i = 0; i < hashes.limit(); i++) add(hashes.get(i));
     }
 
     boolean mayHold(long hash) {
         long bits = bitsOf(hash);
-        return ((long) WORDS.getAcquire(words, wordOf(hash)) & bits) == bits;
+        return (words[wordOf(hash)] & bits) == bits;
     }
 
     private int wordOf(long hash) {

@@ -36,6 +36,7 @@ final class IdTable implements AutoCloseable {
 
     private final RocksDB database;
     private final ReadOptions readOptions = new ReadOptions();
+    private final ReadOptions scanOptions = new ReadOptions().setFillCache(false);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final WriteBatch pending = new WriteBatch();
     private final SortedRecords sorted = new SortedRecords(8192);
@@ -51,7 +52,7 @@ final class IdTable implements AutoCloseable {
     private volatile @Nullable DamagedIndexException damage;
     private volatile boolean closing;
     private boolean writeUnfinished;
-    private @Nullable IdFilter nextFilter;
+    private boolean building;
     private @Nullable Thread builder;
 
     private IdTable(RocksDB database, IndexSummary summary) {
@@ -108,7 +109,7 @@ final class IdTable implements AutoCloseable {
         return mayHold(high, low) && load(forFinding, high, low) ? forFinding.decode(attempt, start, end) : null;
     }
 
-    void write(List<Addition> additions) throws RocksDBException {
+    synchronized void write(List<Addition> additions) throws RocksDBException {
         if (damage != null) throw damage;
         // After a failed write, a later one would move the marker over the gap.
         if (writeUnfinished) throw new IllegalStateException("an earlier write to the index failed");
@@ -128,7 +129,7 @@ final class IdTable implements AutoCloseable {
                 // Only a bank that signs batches by hand repeats an id, and its first outcome stands.
                 if (!allNew && (!firsts.add(high, low) || (mayHold(high, low) && load(forWriting, high, low))))
                     continue;
-                remember(IdHash.of(salt, high, low));
+                log.add(IdHash.of(salt, high, low));
                 if (sorted.isFull()) sorted.moveTo(pending);
                 sorted.add(high, low, forWriting.record(addition, i, operation));
                 ids++;
@@ -136,6 +137,8 @@ final class IdTable implements AutoCloseable {
         }
         sorted.moveTo(pending);
         log.appendTo(pending, summary.ids());
+        IdFilter current = filter;
+        if (current != null) current.addAll(log.hashes());
         IndexSummary next = summary.with(ids, additions.getLast().marker());
         pending.put(IndexSummary.KEY, next.encoded());
         database.write(writeOptions, pending);
@@ -166,6 +169,7 @@ final class IdTable implements AutoCloseable {
         pending.close();
         writeOptions.close();
         readOptions.close();
+        scanOptions.close();
     }
 
     private boolean mayHold(long high, long low) {
@@ -177,37 +181,52 @@ final class IdTable implements AutoCloseable {
         return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
     }
 
-    private void remember(long hash) {
-        log.add(hash);
+    private synchronized void renewFilterIfDue() {
         IdFilter current = filter;
-        if (current != null) current.add(hash);
-        if (nextFilter != null && !nextFilter.equals(current)) nextFilter.add(hash);
-    }
-
-    /// The scan sees all that was written before it, and [#remember] adds all that comes after.
-    private void renewFilterIfDue() {
-        IdFilter current = filter;
-        boolean building = nextFilter != null && !nextFilter.equals(current);
-        long expected = summary.ids();
-        if (building || (current != null && !current.isOutgrown(expected))) return;
+        long ids = summary.ids();
+        if (building || (current != null && !current.isOutgrown(ids))) return;
         if (builder != null) Threads.join(builder);
-        var next = new IdFilter(expected);
-        nextFilter = next;
-        var options = new ReadOptions().setFillCache(false);
-        RocksIterator ids = database.newIterator(options);
+        building = true;
+        RocksIterator records = database.newIterator(scanOptions);
         builder = Thread.ofPlatform().name("id-filter").daemon().start(() -> {
-            try (options;
-                    ids) {
-                long found = HashLog.replay(ids, () -> !closing, next);
-                // The log only saves time. The ids themselves say whether the index is whole.
-                if (found != expected)
-                    found = scan(ids, () -> !closing, (high, low) -> next.add(IdHash.of(salt, high, low)));
-                if (found == expected) filter = next;
-                else if (!closing)
-                    damage = new DamagedIndexException("it has " + found + " of " + expected + " ids", null);
+            try (records) {
+                buildFilter(records, ids);
             } catch (RocksDBException e) {
                 damage = new DamagedIndexException(String.valueOf(e.getMessage()), e);
             }
         });
+    }
+
+    /// From the ids that there were when `records` was made, and then from those written since. Writing waits only for
+    /// the last few.
+    private void buildFilter(RocksIterator records, long ids) throws RocksDBException {
+        var next = new IdFilter(ids);
+        long found = HashLog.replay(records, 0, this::isOpen, next);
+        // The log only saves time. The ids themselves say whether the index is whole.
+        if (found != ids) found = scan(records, this::isOpen, (high, low) -> next.add(IdHash.of(salt, high, low)));
+        if (!isWhole(found, ids)) return;
+        found += replaySince(found, next);
+        synchronized (this) {
+            if (writeUnfinished || !isWhole(found + replaySince(found, next), summary.ids())) return;
+            filter = next;
+            building = false;
+        }
+    }
+
+    private long replaySince(long idsBefore, IdFilter next) throws RocksDBException {
+        try (RocksIterator records = database.newIterator(scanOptions)) {
+            return HashLog.replay(records, idsBefore, this::isOpen, next);
+        }
+    }
+
+    private boolean isWhole(long found, long expected) {
+        if (found != expected && isOpen()) {
+            damage = new DamagedIndexException("it has " + found + " of " + expected + " ids", null);
+        }
+        return found == expected;
+    }
+
+    private boolean isOpen() {
+        return !closing;
     }
 }

@@ -42,7 +42,7 @@ public final class RocksResources implements AutoCloseable {
     /// do.
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal()
             .setSizeRatio(20)
-            .setMinMergeWidth(4)
+            .setMinMergeWidth(6)
             // Nothing is ever overwritten or deleted, so there is no space to win back.
             .setMaxSizeAmplificationPercent(Integer.MAX_VALUE);
 
@@ -58,13 +58,15 @@ public final class RocksResources implements AutoCloseable {
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
-            .setLevel0FileNumCompactionTrigger(10)
+            .setLevel0FileNumCompactionTrigger(16)
             .setLevel0SlowdownWritesTrigger(60)
             .setLevel0StopWritesTrigger(90)
             .setWriteBufferManager(writeBuffers)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setArenaBlockSize(256 << 10)
-            .setMaxWriteBufferNumber(32)
+            .setMaxWriteBufferNumber(48)
+            // Eight buffers make one file, which spares a busy bank most of its syncs and its smallest merges.
+            .setMinWriteBufferNumberToMerge(8)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
             // Without this, one large sync at the end of a file would stall others on the same disk.

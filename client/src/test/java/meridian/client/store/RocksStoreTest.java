@@ -99,7 +99,7 @@ class RocksStoreTest {
             long salt = requireNonNull(IdTable.summaryOf(database)).salt();
             var filter = new IdFilter(5 * BATCH);
 
-            assertEquals(5 * BATCH, HashLog.replay(records, () -> true, filter));
+            assertEquals(5 * BATCH, HashLog.replay(records, 0, () -> true, filter));
             assertEquals(
                     5 * BATCH,
                     IdTable.scan(

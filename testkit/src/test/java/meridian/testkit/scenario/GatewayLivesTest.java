@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.GatewayState;
@@ -46,6 +47,22 @@ class GatewayLivesTest {
             payments++;
         }
         assertEquals(payments, paidToBob());
+    }
+
+    @Test
+    void aStartingGatewaySendsNothingUntilItCanSendToEveryMember() {
+        var copies = new AtomicInteger();
+        consortium.network().alter(envelope -> {
+            if (envelope.carries(ClientMessage.Submit.class)) copies.incrementAndGet();
+            return List.of(envelope.message());
+        });
+        for (int start = 0; start < 5; start++) {
+            copies.set(0);
+            bank.gateway().restart();
+            consortium.runFor(ofSeconds(1));
+            assertEquals(GatewayState.WRITING, bank.gateway().core().status().state());
+            assertEquals(consortium.members().size(), copies.get(), "a member that connects late needs another copy");
+        }
     }
 
     @Test

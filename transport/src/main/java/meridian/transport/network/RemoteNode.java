@@ -5,11 +5,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
 import org.jspecify.annotations.Nullable;
 
-/// Our way to one node: a dialler for each lane. The node counts as connected while its votes lane is.
+/// Our way to one node: a dialler for each lane. The node counts as connected while its votes lane is. A gateway sends
+/// its batches again on hearing of a connection, so it hears only once they have a lane, and whenever that reopens.
 final class RemoteNode {
     static final Duration FORGET_AFTER = Duration.ofSeconds(10);
 
@@ -18,6 +21,8 @@ final class RemoteNode {
     private final Endpoint endpoint;
     private final Peer.Node peer;
     private final List<Dialler> lanes;
+
+    private final Set<Lane> openLanes = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable String problem;
     private volatile long usedNanos = System.nanoTime();
@@ -82,13 +87,20 @@ final class RemoteNode {
     }
 
     void laneUp(Lane lane) {
-        if (lane != Lane.VOTES) return;
-        if (problem != null) LOG.log(Level.INFO, "connected to " + peer.name());
-        problem = null;
-        endpoint.receiver().connected(peer);
+        openLanes.add(lane);
+        if (lane == Lane.VOTES) {
+            if (problem != null) LOG.log(Level.INFO, "connected to " + peer.name());
+            problem = null;
+        }
+        boolean sendsBatches = endpoint.hello().sender() instanceof Peer.Gateway && isUrgent();
+        if (sendsBatches && lane == Lane.VOTES) open(Lane.DATA);
+        Set<Lane> needed = sendsBatches ? Set.of(Lane.VOTES, Lane.DATA) : Set.of(Lane.VOTES);
+        if (needed.contains(lane) && openLanes.containsAll(needed))
+            endpoint.receiver().connected(peer);
     }
 
     void laneDown(Lane lane, String reason) {
+        openLanes.remove(lane);
         if (lane != Lane.VOTES) {
             LOG.log(Level.DEBUG, () -> "lost the " + lane + " lane to " + peer.name() + ": " + reason);
             return;
