@@ -7,6 +7,7 @@ import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
@@ -40,7 +41,8 @@ public sealed interface ConsensusMessage extends Message {
             .with(12, RelayedBatch.class, in -> new RelayedBatch(Batch.read(in)))
             .with(13, OfferAct.class, in -> new OfferAct(BlockHeader.readAct(in)))
             .with(14, RestartQuery.class, in -> new RestartQuery(in.i64()))
-            .with(15, RestartAnswer.class, in -> new RestartAnswer(in.i64(), in.u64(), in.list(8, Signed::readAny)));
+            .with(15, RestartAnswer.class, in -> new RestartAnswer(in.i64(), in.u64(), in.list(8, Signed::readAny)))
+            .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)));
 
     @Override
     default Lane lane() {
@@ -182,6 +184,16 @@ public sealed interface ConsensusMessage extends Message {
                     .i64(sentNanos)
                     .i64(echoNanos)
                     .i64(wallMillis);
+        }
+    }
+
+    /// A hint for the leader.
+    ///
+    /// @param sequences for each bank, how far the sender holds its chain without a gap
+    record Holding(List<Long> sequences) implements ConsensusMessage {
+        @Override
+        public void write(Writer out) {
+            out.list(sequences, Writer::u64);
         }
     }
 

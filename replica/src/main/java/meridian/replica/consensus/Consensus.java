@@ -15,6 +15,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.ViewOpened;
@@ -55,6 +56,7 @@ public final class Consensus {
     private final Shared shared;
     private final Fetcher fetcher;
     private final BlockTree tree;
+    private final Holdings holdings;
     private final Shortcuts shortcuts;
     private final Lender lender;
     private final Finalizer finalizer;
@@ -91,7 +93,8 @@ public final class Consensus {
                 tree,
                 around.health(),
                 around.patience());
-        shortcuts = new Shortcuts(seat);
+        holdings = new Holdings(seat, around.batches());
+        shortcuts = new Shortcuts(seat, holdings);
         lender = new Lender(seat, tree, around.batches(), shortcuts);
         finalizer = new Finalizer(shared, around.execute(), decisionDurable);
         watch = new LeaderWatch(shared, finalizer);
@@ -126,6 +129,7 @@ public final class Consensus {
                 if (guard.view() != view) enterView();
             }
             case Heartbeat _ -> pacemaker.weighSuspicions();
+            case Holding holding -> holdings.heard(from, holding);
             case WantBlock(var block) -> lender.lendBlock(from, block);
             case WantBatches request -> lender.lendBatches(from, request);
             case FoundBlock(var header) -> found(header);
@@ -252,6 +256,7 @@ public final class Consensus {
     private void tick() {
         measure(Math.max(0, seat.now() - tickedNanos - around.settings().tick().toNanos()));
         advanceNow();
+        holdings.tell(shared.leaderSeat(), tree.root().heads().byBank().size());
         fetcher.tick(shared.leaderSeat(), shared.patience().roundTripNanos());
         judgeLeader();
     }

@@ -19,7 +19,7 @@ final class Pace {
     /// Without a backlog the window returns to this, or it would stay just wide enough and bite at every hiccup.
     private static final int OPEN_WINDOW_BYTES = MAX_WINDOW_BYTES / 2;
 
-    /// @param limited whether the window kept batches out of it
+    /// @param limited whether the window or its own size kept batches out of it
     private record Proposed(long height, long nanos, int bytes, boolean limited) {}
 
     private final OrderingSettings settings;

@@ -113,7 +113,7 @@ final class Proposer {
         Block block = Block.of(seat.epoch(), view, tipHeight + 1, tip, timeMillis, batches, acts);
         boolean full = block.sizeBytes() >= BUDGET_BYTES || batches.size() == Limits.BLOCK_BATCHES;
         intervalNanos = full ? shared.settings().blockInterval().toNanos() : pace.intervalNanos();
-        pace.proposed(block.height(), startedNanos, block.sizeBytes(), block.sizeBytes() >= room);
+        pace.proposed(block.height(), startedNanos, block.sizeBytes(), full || block.sizeBytes() >= room);
         shortcuts.busy(isBusy(inFlight.bytes() + block.sizeBytes()));
         publish(block, startedNanos);
     }

@@ -13,20 +13,15 @@ import meridian.replica.pool.FairSelector;
 import meridian.replica.pool.Pooled;
 
 /// Naming batches by hash is a shortcut that works only if banks send to every member. A bank whose batches f+1 members
-/// had to fetch loses it for a while: the leader relays that bank's batches itself, at a limited rate, so the bank
-/// slows only itself.
-///
-/// Under load an honest bank's batches are late too, and relaying them would starve a large one. So a busy leader first
-/// holds them back, for longer each time, which cures lateness and nothing else.
+/// had to fetch loses it for a while. Its batches then go into a block once a quorum says that it holds them, or once
+/// the
+/// leader has relayed them. Relaying has a limited rate, so a bank that leaves members out slows only itself, while an
+/// honest one that was merely late keeps its full rate.
 final class Shortcuts implements FairSelector.Gate {
     private static final System.Logger LOG = System.getLogger(Shortcuts.class.getName());
 
+    /// A busy leader relays only what a quorum has lacked for this long, since late batches are then the usual case.
     static final long MAX_HOLD_NANOS = Duration.ofMillis(120).toNanos();
-    private static final long MIN_HOLD_NANOS = MAX_HOLD_NANOS / 8;
-    private static final long HOLD_HALF_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
-
-    /// Requests for blocks that were proposed before a hold was lengthened say nothing about the new one.
-    private static final long SETTLING_NANOS = Duration.ofMillis(200).toNanos();
 
     /// As long as voters remember congestion, so that they do not take a hold for censorship.
     private static final long BUSY_MEMORY_NANOS = LeaderWatch.CONGESTION_MEMORY_NANOS;
@@ -40,41 +35,53 @@ final class Shortcuts implements FairSelector.Gate {
 
     private static final long NANOS_PER_BYTE = 50;
 
-    private static final class Standing {
-        final BitSet fetchers = new BitSet();
-        long fetchersSinceNanos;
-        boolean lost;
-        long lostNanos;
-        Hash relayed = Hash.ZERO;
-        long readyNanos;
-        long holdNanos;
-        long heldSinceNanos;
+    /// Stands for a while once f+1 members have borne it out within a second.
+    private final class Charge {
+        private final BitSet witnesses = new BitSet();
+        private long witnessesSinceNanos;
+        private long untilNanos = seat.now();
 
-        boolean isLost(long nowNanos) {
-            return lost && nowNanos - lostNanos <= PENALTY_NANOS;
+        boolean stands() {
+            return seat.now() - untilNanos < 0;
         }
 
-        long holdNanos(long nowNanos) {
-            long halvings = Math.max(0, nowNanos - heldSinceNanos) / HOLD_HALF_LIFE_NANOS;
-            return holdNanos >> Math.min(halvings, Long.SIZE - 1);
+        /// Returns whether this witness settled it.
+        boolean witnessedBy(int member) {
+            if (stands()) return false;
+            if (witnesses.isEmpty() || seat.now() - witnessesSinceNanos > EVIDENCE_NANOS) {
+                witnesses.clear();
+                witnessesSinceNanos = seat.now();
+            }
+            witnesses.set(member);
+            if (witnesses.cardinality() <= seat.committee().faults()) return false;
+            untilNanos = seat.now() + PENALTY_NANOS;
+            return true;
         }
     }
 
+    private final class Standing {
+        final Charge missed = new Charge();
+
+        /// Members held other batches at the same positions, so what they hold says nothing.
+        final Charge forked = new Charge();
+
+        Hash relayed = Hash.ZERO;
+        long readyNanos;
+    }
+
     private final Seat seat;
+    private final Holdings holdings;
     private final Map<Integer, Standing> banks = new HashMap<>();
     private long busyUntilNanos;
 
-    Shortcuts(Seat seat) {
+    Shortcuts(Seat seat, Holdings holdings) {
         this.seat = seat;
+        this.holdings = holdings;
         this.busyUntilNanos = seat.now();
     }
 
     void busy(boolean now) {
         if (now) busyUntilNanos = seat.now() + BUSY_MEMORY_NANOS;
-    }
-
-    private boolean isBusy() {
-        return seat.now() - busyUntilNanos < 0;
     }
 
     /// A member that lacks many banks' batches at once has trouble of its own.
@@ -84,35 +91,22 @@ final class Shortcuts implements FairSelector.Gate {
     }
 
     private void fetched(Batch batch, int bySeat) {
-        long now = seat.now();
         Standing bank = banks.computeIfAbsent(batch.bank(), _ -> new Standing());
-        if (bank.isLost(now) || (bank.holdNanos > 0 && now - bank.heldSinceNanos < SETTLING_NANOS)) return;
-        if (bank.fetchers.isEmpty() || now - bank.fetchersSinceNanos > EVIDENCE_NANOS) {
-            bank.fetchers.clear();
-            bank.fetchersSinceNanos = now;
-        }
-        bank.fetchers.set(bySeat);
-        if (bank.fetchers.cardinality() <= seat.committee().faults()) return;
-        bank.fetchers.clear();
-        if (isBusy() && bank.holdNanos(now) < MAX_HOLD_NANOS) {
-            bank.holdNanos = Math.clamp(2 * bank.holdNanos(now), MIN_HOLD_NANOS, MAX_HOLD_NANOS);
-            bank.heldSinceNanos = now;
-        } else {
-            bank.lost = true;
-            bank.lostNanos = now;
-            bank.heldSinceNanos = now + PENALTY_NANOS - SETTLING_NANOS;
-            LOG.log(Level.INFO, () -> "relays the batches of bank " + batch.bank() + ", which members had to fetch");
-        }
+        if (bank.missed.witnessedBy(bySeat))
+            LOG.log(Level.INFO, () -> "members had to fetch the batches of bank " + batch.bank());
+        if (holdings.claims(bySeat, batch) && bank.forked.witnessedBy(bySeat))
+            LOG.log(Level.INFO, () -> "members hold different batches of bank " + batch.bank());
     }
 
     @Override
     public boolean lets(Pooled pooled, int bankBytesInBlock) {
         Batch batch = pooled.batch();
         Standing bank = banks.get(batch.bank());
-        long now = seat.now();
         if (bank == null) return true;
-        if (!bank.isLost(now)) return !isBusy() || now - pooled.arrivedNanos() >= bank.holdNanos(now);
-        if (bankBytesInBlock > 4 * FREE_BYTES) return false;
+        if (!bank.forked.stands() && (!bank.missed.stands() || holdings.quorumClaims(batch))) return true;
+        long now = seat.now();
+        boolean held = now - busyUntilNanos < 0 && now - pooled.arrivedNanos() < MAX_HOLD_NANOS;
+        if (held || bankBytesInBlock > 4 * FREE_BYTES) return false;
         if (!bank.relayed.equals(batch.hash())) {
             seat.broadcast(new RelayedBatch(batch));
             bank.relayed = batch.hash();

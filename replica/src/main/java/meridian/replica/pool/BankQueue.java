@@ -22,6 +22,7 @@ final class BankQueue {
     private final Map<Hash, Pooled> openingsByPredecessor = new HashMap<>();
     private final Map<Hash, Pooled> allBanks;
     private ChainHead executed = ChainHead.EMPTY;
+    private ChainHead reached = ChainHead.EMPTY;
     private int bytes;
     private volatile boolean full;
 
@@ -65,10 +66,21 @@ final class BankQueue {
         return null;
     }
 
+    /// The sequence up to which the executed chain goes on here without a gap.
+    long reach() {
+        for (Pooled next; (next = byPredecessor.get(reached.batch())) != null; ) {
+            ChainHead after = reached.after(next.batch());
+            if (after == null) break;
+            reached = after;
+        }
+        return reached.sequence();
+    }
+
     void executed(ChainHead head) {
         if (head.equals(executed)) return;
         boolean reopened = !head.opening().equals(executed.opening());
         executed = head;
+        if (reopened || head.sequence() >= reached.sequence()) reached = head;
         if (reopened) removeIf(pooled -> isSpent(pooled.batch()));
         else removeOldestWhile(pooled -> isSpent(pooled.batch()));
     }

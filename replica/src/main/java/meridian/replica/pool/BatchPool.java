@@ -1,9 +1,11 @@
 package meridian.replica.pool;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
@@ -35,6 +37,11 @@ public final class BatchPool {
     /// A batch of this bank that applies at this head.
     public @Nullable Pooled next(int bank, ChainHead head) {
         return queue(bank).next(head);
+    }
+
+    /// For each bank, the sequence up to which its executed chain goes on here without a gap.
+    public List<Long> reach(int banks) {
+        return IntStream.range(0, banks).mapToObj(bank -> queue(bank).reach()).toList();
     }
 
     /// Drops the batches whose positions are taken.

@@ -148,6 +148,26 @@ class SlowLeaderTest {
         assertEquals(1, consortium.view());
     }
 
+    /// The voters truthfully tell the leader that they hold the bank's chain that far.
+    @Test
+    void aBankThatSendsTheLeaderAnotherChainSlowsOnlyItself() {
+        SimBank bank = consortium.bank(2);
+        var rogue = consortium.turnRogue(bank);
+        consortium.runFor(ofMillis(200));
+        ChainHead head = consortium.chain().headOf(bank.index());
+        for (int i = 0; i < 300; i++) {
+            var decoy = rogue.sign(head, List.of(new Operation.Cancel(new UUID(1, i))));
+            var batch = rogue.sign(head, List.of(new Operation.Cancel(new UUID(0, i))));
+            head = requireNonNull(head.after(batch));
+            consortium.after(ofMillis(10L * i), () -> rogue.submit(batch, List.of(consortium.leader())));
+            consortium.after(ofMillis(10L * i), () -> rogue.submit(decoy, consortium.voters()));
+        }
+
+        assertAtMost(2, p99OfTheNext(ofSeconds(3)));
+
+        assertEquals(1, consortium.view());
+    }
+
     private void assertBackToNormalWithinFiveSeconds(int slowLeaders) {
         assertTrue(p99OfTheNext(ofSeconds(5).minus(WINDOW.dividedBy(4))).compareTo(ofSeconds(1)) < 0);
         assertAtMost(1.5, p99OfTheNext(WINDOW));
