@@ -83,6 +83,10 @@ public final class BenchOptions {
     @Option(names = "--tiny-bank", paramLabel = "R", description = "The last bank sends only R a second.")
     double tinyBankRate;
 
+    @Option(names = "--without", paramLabel = "BANK", description = "Leave this bank out, for 'rogue' to act as it.")
+    @Nullable
+    String absentBank;
+
     @Option(names = "--step-ms", paramLabel = "MS", description = "The timeline's resolution (default: 1000).")
     int stepMillis = 1000;
 
@@ -103,6 +107,7 @@ public final class BenchOptions {
             require(period >= 0 && period <= MAX_SECONDS, "a period is from 0 to " + (int) MAX_SECONDS + " seconds");
         }
         require(batch >= 1 && batch <= MAX_BATCH, "--batch is from 1 to " + MAX_BATCH);
+        require(absentBank == null || (via == Via.SDK && replay == null), "--without needs --via sdk, and no --replay");
         require(stepMillis >= 10, "--step-ms is at least 10");
         require(readRate >= 0, "--reads cannot be negative");
     }

@@ -81,7 +81,7 @@ public final class Benchmark {
         Transcript transcript;
         try (var convener = new Convener(cluster);
                 Doors doors = openDoors()) {
-            Start start = start(before.get().accounts());
+            Start start = start(present(before.get().accounts()));
             traffic = workload.traffic(start);
             convener.start(workload.terms(), start);
             transcript = convener.collect(drive(doors, traffic, start));
@@ -98,6 +98,13 @@ public final class Benchmark {
             throw new CommandFailure(
                     findings.count() + " wrong: " + findings.examples().getFirst());
         if (unfinished > 0) throw new CommandFailure(unfinished + " transfers had no certified outcome in the end");
+    }
+
+    private AccountDirectory present(AccountDirectory all) throws IOException {
+        String absent = options.absentBank;
+        return absent == null
+                ? all
+                : all.without(cluster.genesis().roster().requireBank(absent).index());
     }
 
     private Start start(AccountDirectory accounts) {
@@ -121,7 +128,7 @@ public final class Benchmark {
     }
 
     private Doors openDoors() throws IOException, InterruptedException {
-        if (options.via == BenchOptions.Via.SDK) return SdkDoors.open(cluster, options.batch);
+        if (options.via == BenchOptions.Via.SDK) return SdkDoors.open(cluster, options.batch, options.absentBank);
         new Startup(cluster).bringUp(cluster.localGatewayProcesses());
         boolean hasSingles = options.batch == 1 || options.readRate > 0;
         return new HttpDoors(cluster, spellings, hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS);

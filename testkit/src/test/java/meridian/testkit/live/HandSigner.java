@@ -1,55 +1,43 @@
 package meridian.testkit.live;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import meridian.cli.cluster.Cluster;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
-import meridian.protocol.message.ClientMessage;
-import meridian.protocol.message.Finding;
-import meridian.protocol.message.Message;
-import meridian.protocol.message.Question;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.roster.Node;
-import meridian.transport.network.NetworkThreads;
-import meridian.transport.network.TlsNetwork;
-import meridian.transport.process.KeyFile;
+import meridian.testkit.adversary.bank.DirectLine;
 
 /// A bank that goes around its gateway, and sends batches of its own making straight to the test's core nodes.
 final class HandSigner implements AutoCloseable {
-    private final NetworkThreads threads = new NetworkThreads(1);
-    private final CompletableFuture<ChainHead> head = new CompletableFuture<>();
     private final Genesis genesis;
-    private final TlsNetwork network;
+    private final List<Peer.Node> nodes;
+    private final DirectLine line;
 
     final Signer paymentKey;
 
     HandSigner(Cluster cluster, int bank) throws IOException {
         genesis = cluster.genesis();
-        var keys =
-                cluster.dir().resolve(Cluster.BANKS, genesis.roster().bank(bank).name());
-        paymentKey = KeyFile.read(keys.resolve("payment.key"));
-        Signer identity = KeyFile.read(keys.resolve("gateway.key"));
-        network = TlsNetwork.forGateway(threads, genesis.hash(), bank, identity, genesis.roster());
-        network.start((_, message) -> {
-            if (message instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Head found) {
-                head.complete(found.proof().state().head());
-            }
-        });
+        nodes = genesis.roster().nodes().stream().map(Node::peer).toList();
+        line = new DirectLine(cluster, bank);
+        paymentKey = line.paymentKey();
     }
 
     ChainHead head(long minHeight) throws Exception {
         LiveCluster.eventually("a node tells the bank's head", () -> {
-            send(new ClientMessage.Query(1, Genesis.FIRST_EPOCH, new Question.Head(minHeight)));
-            return head.isDone();
+            line.askForHead(nodes, Genesis.FIRST_EPOCH, minHeight);
+            return line.head() != null;
         });
-        return head.get();
+        return requireNonNull(line.head());
     }
 
     /// A batch that debits account 1 of `bank`.
@@ -62,16 +50,11 @@ final class HandSigner implements AutoCloseable {
     }
 
     void submit(Batch... batches) {
-        List.of(batches).forEach(batch -> send(new ClientMessage.Submit(batch)));
-    }
-
-    private void send(Message message) {
-        network.broadcast(genesis.roster().nodes().stream().map(Node::peer).toList(), message);
+        List.of(batches).forEach(batch -> line.submit(nodes, batch));
     }
 
     @Override
     public void close() {
-        network.close();
-        threads.close();
+        line.close();
     }
 }

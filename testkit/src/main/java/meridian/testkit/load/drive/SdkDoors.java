@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import meridian.cli.Causes;
+import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -18,6 +19,8 @@ import meridian.client.ClientSettings;
 import meridian.client.GatewayState;
 import meridian.client.core.Gateway;
 import meridian.gateway.GatewayProcess;
+import meridian.gateway.GatewaySettings;
+import org.jspecify.annotations.Nullable;
 
 /// Runs this host's gateways in this JVM for a while.
 ///
@@ -37,14 +40,17 @@ public final class SdkDoors implements Doors {
     }
 
     /// Returns once every bank can write.
-    public static SdkDoors open(Cluster cluster, int maxBatchOperations) throws IOException, InterruptedException {
+    ///
+    /// @param absentBank gets no gateway meanwhile
+    public static SdkDoors open(Cluster cluster, int maxBatchOperations, @Nullable String absentBank)
+            throws IOException, InterruptedException {
         Logger.getLogger("").setLevel(Level.SEVERE);
         var doors = new SdkDoors(cluster);
         Runtime.getRuntime().addShutdownHook(new Thread(doors::closeAtExit));
         try {
             int limit = Math.min(maxBatchOperations, ClientSettings.DEFAULT.maxBatchOperations());
-            doors.takeOver(ClientSettings.DEFAULT.withMaxBatchOperations(limit));
-            new Startup(cluster).awaitServing(cluster.localGatewayProcesses());
+            List<Entry> serving = doors.takeOver(ClientSettings.DEFAULT.withMaxBatchOperations(limit), absentBank);
+            new Startup(cluster).awaitServing(serving);
             return doors;
         } catch (IOException | RuntimeException e) {
             doors.close();
@@ -52,18 +58,32 @@ public final class SdkDoors implements Doors {
         }
     }
 
-    private synchronized void takeOver(ClientSettings settings) throws IOException, InterruptedException {
+    private synchronized List<Entry> takeOver(ClientSettings tuning, @Nullable String absentBank)
+            throws IOException, InterruptedException {
         List<Entry> gateways = cluster.localGatewayProcesses();
         gateways.stream().filter(gateway -> processes.find(gateway).isPresent()).forEach(toRestart::add);
         processes.stop(toRestart);
+        var serving = new ArrayList<Entry>();
         for (Entry entry : gateways) {
-            GatewayProcess process = GatewayProcess.start(cluster.settingsOf(entry), settings);
-            hosted.add(process);
-            var _ = process.failure().thenAccept(cause -> Terminal.note(entry + " stopped: " + Causes.describe(cause)));
-            for (String bank : process.banks()) {
-                Gateway gateway = process.gateway(bank);
-                if (gateway.status().state() != GatewayState.SPARE) doors.put(gateway.bank(), new SdkDoor(gateway));
-            }
+            GatewaySettings all = GatewaySettings.read(cluster.settingsOf(entry));
+            var banks = all.banks().stream()
+                    .filter(bank -> !bank.bank().equals(absentBank))
+                    .toList();
+            if (banks.isEmpty()) continue;
+            var settings = new GatewaySettings(all.name(), all.genesis(), all.data(), all.http(), banks);
+            host(entry, GatewayProcess.start(settings, all.data(), tuning));
+            serving.add(entry);
+        }
+        if (serving.isEmpty()) throw new CommandFailure("this host needs a bank other than " + absentBank);
+        return serving;
+    }
+
+    private void host(Entry entry, GatewayProcess process) {
+        hosted.add(process);
+        var _ = process.failure().thenAccept(cause -> Terminal.note(entry + " stopped: " + Causes.describe(cause)));
+        for (String bank : process.banks()) {
+            Gateway gateway = process.gateway(bank);
+            if (gateway.status().state() != GatewayState.SPARE) doors.put(gateway.bank(), new SdkDoor(gateway));
         }
     }
 

@@ -52,6 +52,11 @@ public final class AccountDirectory implements Writable {
         }
     }
 
+    public AccountDirectory without(int bank) {
+        return new AccountDirectory(
+                Arrays.stream(keys).filter(key -> AccountId.bankOf(key) != bank).toArray(), banks());
+    }
+
     public int banks() {
         return isGapless.length;
     }
