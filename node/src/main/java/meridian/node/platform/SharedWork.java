@@ -7,9 +7,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/// Numbered parts that the caller and the common pool take in order. Unlike a parallel stream, it starts part 0 at
+/// Numbered parts that the caller and a pool of threads take in order. Unlike a parallel stream, it starts part 0 at
 /// once, so a long one belongs there, and it never waits for a thread that has yet to wake.
 public final class SharedWork {
+    /// Not the common pool, whose threads forget their thread-local hashers whenever they run out of work.
+    private static final ForkJoinPool POOL =
+            new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+
     private final int parts;
     private final IntConsumer part;
     private final AtomicInteger next = new AtomicInteger();
@@ -27,8 +31,8 @@ public final class SharedWork {
     public static void run(int parts, IntConsumer part) {
         if (parts == 0) return;
         var work = new SharedWork(parts, part);
-        int helpers = Math.min(parts - 1, ForkJoinPool.getCommonPoolParallelism());
-        for (int i = 0; i < helpers; i++) ForkJoinPool.commonPool().execute(work::takeParts);
+        int helpers = Math.min(parts - 1, POOL.getParallelism());
+        for (int i = 0; i < helpers; i++) POOL.execute(work::takeParts);
         work.takeParts();
         work.finished.join();
         work.throwFailure();

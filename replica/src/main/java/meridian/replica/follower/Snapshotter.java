@@ -5,6 +5,8 @@ import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import meridian.protocol.message.FollowMessage;
@@ -25,18 +27,22 @@ import org.jspecify.annotations.Nullable;
 /// Decides when to freeze the state, on the execution loop, and writes it out on the snapshot loop.
 ///
 /// All nodes freeze the same heights, so that a state transfer can draw on several of them. Freezing copies nothing.
-/// The writing is what costs, and each node does that at its own time and slowly.
+/// The writing is what costs, and each node does that at its own time and slowly. Meanwhile execution keeps the old
+/// bytes of what it changes. Under heavy load that would be most of the state, so it is copied ahead, on this loop.
 final class Snapshotter {
     private static final System.Logger LOG = System.getLogger(Snapshotter.class.getName());
     private static final long MAX_SPREAD_NANOS = Duration.ofSeconds(7).toNanos();
     private static final long MAX_CHUNK_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
     private static final int START_SLOTS = 17;
+    /// With 15 million accounts, members copy from about 230,000 transfers a second.
+    private static final long WORK_PER_LEAF_TO_COPY = 2;
     /// Short, or the first node to write, which is ready before the certificate, would slip into the others' turns.
     private static final Duration ANCHOR_RETRY = Duration.ofMillis(20);
 
     private final Platform platform;
     private final Follower follower;
     private final SnapshotSchedule schedule;
+    private long frozenWork;
     private long frozenNanos;
     private @Nullable Job job;
 
@@ -49,6 +55,7 @@ final class Snapshotter {
 
     void restored(Ledger ledger, long snapshotWork) {
         schedule.restored(snapshotWork, ledger.commit().timeMillis());
+        frozenWork = Work.of(ledger);
         frozenNanos = follower.loop().nanoTime();
     }
 
@@ -66,20 +73,32 @@ final class Snapshotter {
         if (job != null) job.isCancelled = true;
     }
 
-    /// The nodes' starts are spread over a sixth of the time between snapshots, and each writes for an eighth of
-    /// it. A larger state is written less often, and so at the same pace.
+    /// The nodes' starts are spread over a sixth of the time between snapshots. Each writes for an eighth of it, or
+    /// for a third if it has a copy. A larger state is written less often, and so at the same pace.
     private void freeze(Ledger ledger) {
         long now = follower.loop().nanoTime();
         long periodNanos = now - frozenNanos;
-        schedule.taken(Work.of(ledger));
+        boolean copiesAhead = isWorthCopying(ledger, Work.of(ledger) - frozenWork);
+        frozenWork = Work.of(ledger);
         frozenNanos = now;
+        schedule.taken(frozenWork);
         Snapshot snapshot = ledger.snapshot(follower.settings().chunkLevel());
-        long pauseNanos = periodNanos / 8 / Math.max(1, snapshot.manifest().chunkCount());
+        long pauseNanos = periodNanos
+                / (copiesAhead ? 3 : 8)
+                / Math.max(1, snapshot.manifest().chunkCount());
         var started = new Job(snapshot, Math.min(pauseNanos, MAX_CHUNK_PAUSE_NANOS));
         job = started;
+        if (copiesAhead) started.loop.post(started::copyAhead);
         long spreadNanos = Math.min(periodNanos / 6, MAX_SPREAD_NANOS);
         long delayNanos = spreadNanos * (placeIn(ledger.roster()) * 3 % START_SLOTS) / START_SLOTS;
         started.loop.after(delayNanos, started::findAnchor);
+    }
+
+    /// A watcher has no memory to spare, and nobody waits for its execution.
+    private boolean isWorthCopying(Ledger ledger, long periodWork) {
+        return !follower.audits()
+                && periodWork
+                        > WORK_PER_LEAF_TO_COPY * ledger.summary().accounts().leaves();
     }
 
     private int placeIn(Roster roster) {
@@ -93,6 +112,10 @@ final class Snapshotter {
         private final Snapshot snapshot;
         private final Manifest manifest;
         private final long pauseNanos;
+        /// The chunks from the next to be written up to [#takenCount].
+        private final Deque<byte[]> copied = new ArrayDeque<>();
+
+        private int takenCount;
         private volatile boolean isCancelled;
         private volatile boolean isOver;
 
@@ -100,6 +123,17 @@ final class Snapshotter {
             this.snapshot = snapshot;
             this.manifest = snapshot.manifest();
             this.pauseNanos = pauseNanos;
+        }
+
+        /// Takes one chunk after another without a pause, and then spares execution any further care.
+        void copyAhead() {
+            if (isCancelled || isOver) return;
+            if (takenCount == manifest.chunkCount()) {
+                snapshot.close();
+            } else {
+                copied.addLast(snapshot.takeChunk(takenCount++));
+                loop.post(this::copyAhead);
+            }
         }
 
         void findAnchor() {
@@ -140,7 +174,7 @@ final class Snapshotter {
                 follower.snapshots().abandon(Draft.OWN, file);
                 end();
             } else if (index < manifest.chunkCount()) {
-                file.add(index, snapshot.takeChunk(index));
+                file.add(index, copied.isEmpty() ? snapshot.takeChunk(takenCount++) : copied.removeFirst());
                 loop.after(pauseNanos, () -> write(file, index + 1));
             } else {
                 follower.snapshots().publish(Draft.OWN, file, follower.snapshotsKept());
@@ -151,6 +185,7 @@ final class Snapshotter {
 
         private void end() {
             snapshot.close();
+            copied.clear();
             isOver = true;
         }
     }
