@@ -18,6 +18,7 @@ ACCOUNTS = 15_000_000
 RATE = 60_000
 BEHIND_S = 5_000_000 / RATE
 PATIENCE_S = 60
+AUDIT_LAG_LIMIT_MS = 2000
 
 
 class Deployment:
@@ -74,6 +75,10 @@ class Deployment:
         """The sum over all its labels."""
         lines = (self.get(self.nodes[name], "/metrics") or b"").decode().splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+
+    def cpu_seconds(self, names):
+        times = (Path("/proc", self.pid(name), "stat").read_text().split()[13:15] for name in names)
+        return sum(int(user) + int(system) for user, system in times) / os.sysconf("SC_CLK_TCK")
 
     def peak_mb(self, name):
         lines = Path("/proc", self.pid(name), "status").read_text().splitlines()
@@ -142,6 +147,27 @@ class Load:
               f"{result['p99_ms']},{result['worst_bank_p99_ms']},{result['max_ms']}")
         print(f"p50 {result['p50_ms']} ms, checked {result['checked']}, seed {result['seed']}", file=sys.stderr)
         return self.bench.wait()
+
+
+def watch_audits(cluster, seconds):
+    """Prints a line about this host's watchers, if it has any, and says whether one fell behind or gave no answer."""
+    watchers = [name for name, node in cluster.nodes.items() if name.startswith("watcher") and cluster.is_here(node)]
+    if not watchers:
+        return False
+    began, cpu_before = time.monotonic(), cluster.cpu_seconds(watchers)
+    lags, unanswered, worst_by_round = [], 0, []
+    while (now := time.monotonic()) < began + seconds:
+        answers = [(cluster.status(name) or {}).get("audit_lag_ms") for name in watchers]
+        known = [lag for lag in answers if lag is not None]
+        unanswered += len(answers) - len(known)
+        lags += known
+        worst_by_round.append(max(known, default=0))
+        time.sleep(max(0, now + 1 - time.monotonic()))
+    cores = (cluster.cpu_seconds(watchers) - cpu_before) / (time.monotonic() - began) / len(watchers)
+    print(f"{len(watchers)} watchers: audit lag ms: median {statistics.median(lags or [0]):.0f},",
+          f"most {max(worst_by_round)}, in every tenth round {worst_by_round[::10]}, last {worst_by_round[-1]};",
+          f"{unanswered} unanswered; {cores:.2f} cores each, at most {max(map(cluster.peak_mb, watchers))} MB", flush=True)
+    return unanswered > 0 or max(worst_by_round) > AUDIT_LAG_LIMIT_MS
 
 
 def wait_for(condition, patience_s=PATIENCE_S):
