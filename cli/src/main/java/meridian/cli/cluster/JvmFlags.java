@@ -13,6 +13,8 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     /// With this many cores for each process, a host is taken to exist for them, and they use its memory freely.
     private static final int ROOMY_CORES_PER_PROCESS = 4;
 
+    private static final int SMALL_CORES = 4;
+
     private static final long MAX_ROOMY_HEAP_MEBIBYTES = 4 * 1024;
     private static final long MAX_ROOMY_SLACK_MEBIBYTES = 3 * 1024;
 
@@ -62,8 +64,10 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         return machine.cores() >= neighbours * ROOMY_CORES_PER_PROCESS;
     }
 
+    /// Only the optimising compiler uses the processor's SHA instructions, and an audit is mostly hashing. So a watcher
+    /// keeps it on all but the smallest machines.
     private boolean isStarved() {
-        return machine.isStarvedBy(neighbours);
+        return machine.isStarvedBy(neighbours) && (kind != ProcessKind.WATCHER || machine.cores() <= SMALL_CORES);
     }
 
     /// No threads of the collector's own, and no memory touched before it is needed.

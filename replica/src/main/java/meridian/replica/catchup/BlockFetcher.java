@@ -76,6 +76,11 @@ final class BlockFetcher {
         return quietNanos() > context.patienceNanos();
     }
 
+    /// Whether blocks are arriving. If so, this node is behind only because it or its source is slow.
+    boolean isFed() {
+        return source != null && (runsInFlight > 0 || !isStalled());
+    }
+
     List<Peer.Node> candidates() {
         return context.tree().sourcesFor(context.self(), target.isFarAheadOf(context.status()));
     }

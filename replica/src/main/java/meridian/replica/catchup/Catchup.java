@@ -27,6 +27,9 @@ public final class Catchup implements Part {
     static final int WIDE_PROBES = 6;
     /// A watcher that is current probes only its first few choices, so that it needs few connections.
     private static final int WATCHER_NEIGHBOURS = 3;
+    /// A watcher that gets blocks but lags probes these. If each asked all the others, their connections would grow
+    /// with the square of their number, just when they are short of CPU.
+    private static final int SLOW_WATCHER_NEIGHBOURS = 10;
 
     private static final int TICKS_PER_ROUND = 4;
     private static final Duration FRESH = Duration.ofSeconds(3);
@@ -145,16 +148,20 @@ public final class Catchup implements Part {
         List<Peer.Node> candidates = fetcher.candidates();
         Peer.Node parent = tree.parentOf(context.self());
         if (parent != null && !parent.equals(fetcher.source())) sources.probe(parent);
-        if (fetcher.isStalled() || !isCurrent()) {
+        boolean mayVote = tree.mayVote(context.self());
+        boolean isBehind = fetcher.isStalled() || !isCurrent();
+        if (isBehind && !mayVote && fetcher.isFed()) {
+            sources.probeSome(candidates.stream().limit(SLOW_WATCHER_NEIGHBOURS).toList(), 1);
+        } else if (isBehind) {
             sources.probeSome(candidates, WIDE_PROBES);
         } else if (newRound) {
-            boolean mayVote = tree.mayVote(context.self());
             var usual = mayVote
                     ? candidates.stream().filter(tree::mayVote)
                     : candidates.stream().limit(WATCHER_NEIGHBOURS);
             sources.probeSome(usual.toList(), 1);
         }
-        if (newRound && !isRecent(follower.status())) {
+        boolean knowsItLags = !mayVote && fetcher.target().isFarAheadOf(follower.status());
+        if (newRound && !isRecent(follower.status()) && !knowsItLags) {
             candidates.stream().filter(tree::isMember).forEach(sources::probe);
         }
     }
