@@ -9,6 +9,8 @@ import meridian.protocol.chain.Limits;
 /// @param maxBatchOperations only a linked group makes a batch longer
 /// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once.
 ///     It stretches up to threefold while the ledger is slow
+/// @param batchTick zero, or the time between the moments of the wall clock at which a busy gateway signs. Gateways
+///     with the same tick sign together, so their batches share a block and wake each node once
 /// @param windowBatches how many batches may be signed and not yet certified
 /// @param maxQueuedOperations beyond this many waiting for the window or the index, writes are refused as overloaded
 /// @param resendAfter when no batch has been certified for this long, send them all again and ask what became of them
@@ -18,6 +20,7 @@ public record ClientSettings(
         boolean spare,
         int maxBatchOperations,
         Duration batchInterval,
+        Duration batchTick,
         int windowBatches,
         int maxQueuedOperations,
         Duration resendAfter,
@@ -31,6 +34,7 @@ public record ClientSettings(
             false,
             Limits.BATCH_OPERATIONS,
             BATCH_INTERVAL,
+            Duration.ZERO,
             Limits.WINDOW_BATCHES,
             100_000,
             Duration.ofMillis(200),
@@ -42,6 +46,7 @@ public record ClientSettings(
         requireWithin("windowBatches", windowBatches, Limits.WINDOW_BATCHES);
         requireWithin("maxQueuedOperations", maxQueuedOperations, 10_000_000);
         if (batchInterval.isNegative()
+                || batchTick.isNegative()
                 || !resendAfter.isPositive()
                 || !quorumTimeout.isPositive()
                 || !hedgeAfter.isPositive()) {
@@ -50,23 +55,28 @@ public record ClientSettings(
     }
 
     public ClientSettings withSpare(boolean value) {
-        return with(value, maxBatchOperations, batchInterval, windowBatches, maxQueuedOperations);
+        return with(value, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withMaxBatchOperations(int value) {
-        return with(spare, value, batchInterval, windowBatches, maxQueuedOperations);
+        return with(spare, value, batchTick, windowBatches, maxQueuedOperations);
+    }
+
+    public ClientSettings withBatchTick(Duration value) {
+        return with(spare, maxBatchOperations, value, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withWindowBatches(int value) {
-        return with(spare, maxBatchOperations, batchInterval, value, maxQueuedOperations);
+        return with(spare, maxBatchOperations, batchTick, value, maxQueuedOperations);
     }
 
     public ClientSettings withMaxQueuedOperations(int value) {
-        return with(spare, maxBatchOperations, batchInterval, windowBatches, value);
+        return with(spare, maxBatchOperations, batchTick, windowBatches, value);
     }
 
-    private ClientSettings with(boolean isSpare, int batch, Duration interval, int window, int queued) {
-        return new ClientSettings(isSpare, batch, interval, window, queued, resendAfter, quorumTimeout, hedgeAfter);
+    private ClientSettings with(boolean isSpare, int batch, Duration tick, int window, int queued) {
+        return new ClientSettings(
+                isSpare, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter);
     }
 
     private static void requireWithin(String name, int value, int max) {

@@ -72,7 +72,7 @@ public final class GatewayProcess implements AutoCloseable {
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
         var tokens = new LinkedHashMap<Token, HostedBank>();
         for (HostedBank bank : settings.banks()) {
-            configs.put(bank, configure(genesis, known, bank, data, tuning));
+            configs.put(bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick())));
             if (tokens.put(Token.read(bank.tokenFile()), bank) != null) {
                 throw new StartupException("shared_token", bank.bank() + " has the same token as another bank");
             }

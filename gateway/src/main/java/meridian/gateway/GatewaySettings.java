@@ -1,6 +1,7 @@
 package meridian.gateway;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Names;
@@ -15,8 +16,11 @@ import tools.jackson.databind.node.ObjectNode;
 ///
 /// @param data holds a folder for each bank, named after it
 /// @param banks share the one HTTP server, which tells them apart by their tokens
-public record GatewaySettings(String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks) {
+/// @param batchTick see [meridian.client.ClientSettings#batchTick]
+public record GatewaySettings(
+        String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks, Duration batchTick) {
     private static final String FORMAT = "meridian-gateway/1";
+    private static final int MAX_TICK_MILLIS = 250;
 
     /// One bank that the process acts for.
     ///
@@ -60,13 +64,15 @@ public record GatewaySettings(String name, Path genesis, Path data, HttpSettings
     }
 
     private static GatewaySettings fromJson(JsonNode json, SettingsFile file) {
-        Json.allowOnly(json, "format", "name", "genesis", "data", "http", "banks");
+        Json.allowOnly(json, "format", "name", "genesis", "data", "http", "banks", "batch_tick_ms");
         return new GatewaySettings(
                 Json.text(json, "name"),
                 file.path(json, "genesis"),
                 file.path(json, "data"),
                 HttpSettings.fromJson(Json.child(json, "http"), file),
-                Json.list(json, "banks", Roster.MAX_BANKS, bank -> HostedBank.fromJson(bank, file)));
+                Json.list(json, "banks", Roster.MAX_BANKS, bank -> HostedBank.fromJson(bank, file)),
+                Duration.ofMillis(
+                        json.has("batch_tick_ms") ? Json.integer(json, "batch_tick_ms", 0, MAX_TICK_MILLIS) : 0));
     }
 
     /// Writes the paths as they are, so relative ones must start from the folder that the file will be in.
@@ -78,7 +84,7 @@ public record GatewaySettings(String name, Path genesis, Path data, HttpSettings
                 .put("data", data.toString());
         json.set("http", http.toJson());
         json.putArray("banks").addAll(banks.stream().map(HostedBank::toJson).toList());
-
+        if (!batchTick.isZero()) json.put("batch_tick_ms", batchTick.toMillis());
         return Json.toBytes(json);
     }
 }

@@ -3,6 +3,7 @@ package meridian.cli.layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -156,7 +157,7 @@ public final class BankFolder {
                     node.address(),
                     loopback(node.address().port() + 1, null)));
         }
-        var gateways = files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp);
+        var gateways = files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO);
         var file = new ClusterFile(
                 ClusterFile.VERSION,
                 ProcessFiles.GENESIS,

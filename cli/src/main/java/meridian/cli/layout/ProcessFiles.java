@@ -3,6 +3,7 @@ package meridian.cli.layout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.cli.DurableFiles;
@@ -99,7 +100,7 @@ final class ProcessFiles {
     }
 
     /// Returns an entry for each bank.
-    List<Entry> writeGateway(String name, List<String> banks, Http http) throws IOException {
+    List<Entry> writeGateway(String name, List<String> banks, Http http, Duration batchTick) throws IOException {
         var entries = new ArrayList<Entry>();
         var hosted = new ArrayList<HostedBank>();
         for (String bank : banks) {
@@ -108,7 +109,8 @@ final class ProcessFiles {
                     bank, keys.resolve(PAYMENT_KEY), keys.resolve(GATEWAY_KEY), keys.resolve(TOKEN), false));
             entries.add(entry(name, bank, http, Token.create(dir.resolve(BANKS, bank, TOKEN))));
         }
-        var settings = new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted);
+        var settings =
+                new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick);
         SecretFiles.createFolder(dir.resolve(name));
         DurableFiles.write(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
         return entries;

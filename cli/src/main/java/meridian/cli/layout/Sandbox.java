@@ -3,6 +3,7 @@ package meridian.cli.layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +11,8 @@ import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.Machine;
+import meridian.cli.cluster.ProcessKind;
 import meridian.cli.layout.Placement.Spot;
 import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.SignedDescription;
@@ -25,6 +28,7 @@ final class Sandbox {
     static final String BANKS = ProcessFiles.BANKS;
     static final String CERTIFICATE = "http.crt";
     static final String CERTIFICATE_KEY = "http.key";
+    private static final Duration CROWDED_TICK = Duration.ofMillis(20);
 
     private final Path dir;
     private final Placement placement;
@@ -87,9 +91,18 @@ final class Sandbox {
     private List<Entry> writeGateways() throws IOException {
         var entries = new ArrayList<Entry>();
         for (Spot gateway : placement.gateways())
-            entries.addAll(files.writeGateway(gateway.name(), gateway.banks(), http(gateway)));
+            entries.addAll(files.writeGateway(gateway.name(), gateway.banks(), http(gateway), batchTick()));
         entries.sort(Comparator.comparing(Entry::bank));
         return entries;
+    }
+
+    /// Every watcher checks a signature for each batch and several for each block. They give way to the members, so the
+    /// gateways never see the delay that would make them send fewer.
+    private Duration batchTick() {
+        long watchers = placement.nodes().stream()
+                .filter(node -> node.kind() == ProcessKind.WATCHER)
+                .count();
+        return placement.isLoopback() && watchers > Machine.current().cores() ? CROWDED_TICK : Duration.ZERO;
     }
 
     private ProcessFiles.Http http(Spot process) {

@@ -1,5 +1,7 @@
 package meridian.client.core;
 
+import java.time.Duration;
+
 /// How long a batch may gather. Every node checks one signature for each batch, so when the ledger is short of CPU,
 /// fewer and larger batches shorten the wait. The sign of that is the *delay*: how much longer batches take to be
 /// certified than the quickest lately did.
@@ -31,6 +33,14 @@ final class BatchPace {
     long intervalNanos(long oldestAgeNanos) {
         long farBehindNanos = Math.min((oldestAgeNanos - FAR_BEHIND_NANOS) / 4, LONGEST_NANOS);
         return leastNanos == 0 ? 0 : Math.max(leastNanos, Math.max(medianDelayNanos / 2, farBehindNanos));
+    }
+
+    /// The interval made to end on a tick of the wall clock, if there are ticks. They stand in for the least interval.
+    long untilTick(long intervalNanos, Duration tick, long wallMillis) {
+        long tickMillis = tick.toMillis();
+        if (tickMillis == 0) return intervalNanos;
+        long earliestMillis = wallMillis + (intervalNanos - leastNanos) / 1_000_000;
+        return ((earliestMillis / tickMillis + 1) * tickMillis - wallMillis) * 1_000_000;
     }
 
     void certifiedAfter(long tookNanos, long sinceLastNanos) {

@@ -149,7 +149,8 @@ final class Outbox {
             }
             queued.remove();
             queuedOperations -= next.count();
-            long intervalNanos = pace.intervalNanos(oldestAgeNanos());
+            long intervalNanos =
+                    pace.untilTick(pace.intervalNanos(oldestAgeNanos()), settings.batchTick(), loop.wallMillis());
             nextSigningNanos = loop.nanoTime() + intervalNanos;
             var batch = Batch.after(signedHead, domain, signer, environment.bank(), next.seal(), next.count());
             signedHead = requireNonNull(signedHead.after(batch));

@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BatchPaceTest {
@@ -31,6 +32,15 @@ class BatchPaceTest {
         assertEquals(18 * MILLI, pace.intervalNanos(0));
         certify(1000, 10);
         assertEquals(6 * MILLI, pace.intervalNanos(0));
+    }
+
+    @Test
+    void gatewaysWithATickSignTogetherWheneverEachSignedLast() {
+        Duration tick = Duration.ofMillis(20);
+        assertEquals(20 * MILLI, pace.untilTick(6 * MILLI, tick, 1000));
+        assertEquals(3 * MILLI, pace.untilTick(6 * MILLI, tick, 1017));
+        assertEquals(99 * MILLI, pace.untilTick(100 * MILLI, tick, 1001));
+        assertEquals(6 * MILLI, pace.untilTick(6 * MILLI, Duration.ZERO, 1017));
     }
 
     private void certify(int batches, long millis) {

@@ -121,7 +121,8 @@ final class SmallLedger implements AutoCloseable {
             hosted.add(
                     new HostedBank(bank, Path.of(bank + ".payment"), Path.of(bank + ".gateway"), tokenOf(bank), false));
         }
-        var settings = new GatewaySettings(GATEWAY, Path.of("genesis.json"), Path.of(GATEWAY), httpOf(GATEWAY), hosted);
+        var settings = new GatewaySettings(
+                GATEWAY, Path.of("genesis.json"), Path.of(GATEWAY), httpOf(GATEWAY), hosted, Duration.ZERO);
         Files.write(settingsOf(GATEWAY), settings.toJson());
     }
 
