@@ -70,7 +70,8 @@ public final class SdkDoors implements Doors {
                     .filter(bank -> !bank.bank().equals(absentBank))
                     .toList();
             if (banks.isEmpty()) continue;
-            var settings = new GatewaySettings(all.name(), all.genesis(), all.data(), all.http(), banks, all.batchTick());
+            var settings =
+                    new GatewaySettings(all.name(), all.genesis(), all.data(), all.http(), banks, all.batchTick());
             host(entry, GatewayProcess.start(settings, all.data(), tuning));
             serving.add(entry);
         }
