@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.protocol.committee.Committee;
@@ -31,6 +32,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     /// Every member sends its newest certificate, and one checked in this time is enough to show that there is a
     /// quorum.
     private static final long FRESH_NANOS = 200_000_000;
+
+    /// How much later than its bank a gateway may hear of an act.
+    private static final long ROSTER_LAG_NANOS = 1_000_000_000;
 
     final Inbox inbox;
     final Certificates certificates;
@@ -141,7 +145,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     public void committeeChanged(Committee previous, Committee next) {
         nodes.update(roster, next);
         forks.follow(certificates.epochs());
-        subscribe(nodes.members());
+        // Only after the last of a run of handovers, or each would bring the rest again from every member.
+        loop.post(() -> {
+            if (certificates.epochs().epoch() == next.epoch()) subscribe(nodes.members());
+        });
         // Members that stay keep their pools, unless they are back with a new key.
         var joined = new ArrayList<>(next.members());
         joined.removeAll(previous.members());
@@ -245,13 +252,28 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
             // An opening waits for this, so after an outage there is no pause between attempts.
             if (head == null && tenure.state() == GatewayState.OPENING) loop.after(TICK, this::readHead);
             if (head != null && !head.proof().summary().membership().equals(membership)) {
-                var _ = refreshRoster(pollDeadlineNanos());
+                var _ = refreshRoster(0, pollDeadlineNanos());
             }
         });
     }
 
-    CompletableFuture<Roster> refreshRoster(long deadlineNanos) {
-        long floor = certificates.height();
+    /// The roster, proven at ever later heights until it is as expected, for a moment at most.
+    CompletableFuture<Roster> awaitRoster(Predicate<Roster> expected, long deadlineNanos) {
+        long now = loop.nanoTime();
+        long untilNanos = now + Math.min(deadlineNanos - now, ROSTER_LAG_NANOS);
+        return refreshRoster(0, deadlineNanos).thenCompose(_ -> followRoster(expected, untilNanos));
+    }
+
+    private CompletableFuture<Roster> followRoster(Predicate<Roster> expected, long untilNanos) {
+        if (expected.test(roster) || untilNanos - loop.nanoTime() <= 0)
+            return CompletableFuture.completedFuture(roster);
+        return refreshRoster(rosterHeight + 1, untilNanos)
+                .thenCompose(_ -> followRoster(expected, untilNanos))
+                .exceptionally(_ -> roster);
+    }
+
+    private CompletableFuture<Roster> refreshRoster(long minHeight, long deadlineNanos) {
+        long floor = Math.max(minHeight, certificates.height());
         return queries.ask(new Question.Members(floor), Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Members(var found, var records, var summary))) return null;
             long height = anchor.commit().height();

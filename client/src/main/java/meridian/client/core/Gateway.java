@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Feed;
@@ -80,9 +81,10 @@ public final class Gateway implements Receiver {
         return engine.roster();
     }
 
-    /// Proves the roster anew, at the highest certified height seen.
-    public CompletableFuture<Roster> refreshRoster(Duration timeout) {
-        return call(timeout, engine::refreshRoster);
+    /// Proves the roster anew, at the highest certified height seen. If it is not as expected, the act may be a few
+    /// blocks ahead, so it is followed for up to a second. The last one proven is returned in any case.
+    public CompletableFuture<Roster> refreshRoster(Predicate<Roster> expected, Duration timeout) {
+        return call(timeout, deadline -> engine.awaitRoster(expected, deadline));
     }
 
     /// At most a twentieth of a second old.
@@ -187,11 +189,11 @@ public final class Gateway implements Receiver {
     /// can still apply. No write is refused or lost. It fails with [IllegalArgumentException] if the key is not in
     /// force.
     public CompletableFuture<GatewayStatus> usePaymentKey(Signer signer, Duration timeout) {
+        Predicate<Roster> inForce = roster -> roster.mayPay(bank(), signer.key());
         return call(
                 timeout,
-                deadline -> engine.refreshRoster(deadline).thenCompose(roster -> {
-                    if (!roster.mayPay(bank(), signer.key()))
-                        throw new IllegalArgumentException("the key is not in force");
+                deadline -> engine.awaitRoster(inForce, deadline).thenCompose(roster -> {
+                    if (!inForce.test(roster)) throw new IllegalArgumentException("the key is not in force");
                     engine.tenure.useKey(signer);
                     if (engine.tenure.state() == GatewayState.SPARE) return completedFuture(engine.status());
                     return engine.reads.onceOpen(deadline, () -> completedFuture(engine.status()));

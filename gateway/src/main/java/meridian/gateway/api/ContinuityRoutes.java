@@ -46,7 +46,7 @@ final class ContinuityRoutes {
         Tenant tenant = call.tenant();
         Gateway gateway = call.gateway();
         return supplyAsync(() -> new Keys(read(tenant.paymentKeyFile()), read(tenant.gatewayKeyFile())), MAY_BLOCK)
-                .thenCompose(keys -> gateway.refreshRoster(ROSTER_TIMEOUT)
+                .thenCompose(keys -> gateway.refreshRoster(roster -> admits(roster, tenant, keys), ROSTER_TIMEOUT)
                         .handleAsync((roster, _) -> reconnect(tenant, keys, roster), MAY_BLOCK))
                 .thenCompose(payment -> gateway.usePaymentKey(payment, timeout))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
@@ -56,12 +56,14 @@ final class ContinuityRoutes {
     /// With no roster to be had, the present key may be the very one that was revoked, so the new one is tried
     /// anyway.
     private static Signer reconnect(Tenant tenant, Keys keys, @Nullable Roster roster) {
-        if (roster != null
-                && !roster.bank(tenant.gateway().bank()).gatewayKeys().contains(keys.gateway.key())) {
-            throw notInForce("gateway");
-        }
+        if (roster != null && !admits(roster, tenant, keys)) throw notInForce("gateway");
         tenant.hosted().useGatewayKey(keys.gateway);
         return keys.payment;
+    }
+
+    private static boolean admits(Roster roster, Tenant tenant, Keys keys) {
+        int bank = tenant.gateway().bank();
+        return roster.hasBank(bank) && roster.bank(bank).gatewayKeys().contains(keys.gateway.key());
     }
 
     private static Signer read(Path file) {

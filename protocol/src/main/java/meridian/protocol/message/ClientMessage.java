@@ -93,7 +93,7 @@ public sealed interface ClientMessage extends Message {
         }
     }
 
-    /// The handovers from the gateway's epoch on.
+    /// A page of the handovers from the gateway's epoch on.
     record Epochs(List<Handover> handovers) implements ClientMessage {
         @Override
         public Lane lane() {
@@ -160,6 +160,6 @@ public sealed interface ClientMessage extends Message {
     }
 
     private static List<Handover> readHandovers(Reader in) {
-        return in.list(EpochChain.MAX_HANDOVERS, Handover::read);
+        return in.list(EpochChain.PAGE, Handover::read);
     }
 }

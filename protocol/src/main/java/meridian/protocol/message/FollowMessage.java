@@ -4,6 +4,7 @@ import java.util.List;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /// How nodes hand each other certified blocks and state. Everything is pulled: one request earns at most one bounded
 /// answer, so a follower that pauses costs its source nothing more.
 public sealed interface FollowMessage extends Message {
-    int MAX_HANDOVERS = 256;
     int MAX_RECORDS = 4096;
     int MAX_SNAPSHOTS = 4;
 
@@ -71,7 +71,7 @@ public sealed interface FollowMessage extends Message {
 
         static Offer read(Reader in) {
             return new Offer(
-                    in.list(MAX_HANDOVERS, Handover::read),
+                    in.list(EpochChain.PAGE, Handover::read),
                     in.optional(Certificate::readCommit),
                     in.list(MAX_SNAPSHOTS, SnapshotOffer::read),
                     in.optional(Pledge::read));
@@ -153,7 +153,7 @@ public sealed interface FollowMessage extends Message {
                     in.u64(),
                     in.bool(),
                     in.bool(),
-                    in.list(MAX_HANDOVERS, Handover::read),
+                    in.list(EpochChain.PAGE, Handover::read),
                     in.list(MAX_RECORDS, FollowMessage::readBytes),
                     Anchor.read(in));
         }

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 /// committee that was in office at its height, so old receipts stay valid and a retired committee certifies nothing
 /// new. Immutable.
 public final class EpochChain {
-    /// The most handovers in one file or message.
+    /// The most handovers in one file.
     public static final int MAX_HANDOVERS = 1 << 16;
+
+    /// The most handovers in one message.
+    public static final int PAGE = 256;
 
     public enum Verdict {
         VALID("it is valid"),
@@ -93,6 +96,12 @@ public final class EpochChain {
     /// What someone who is in `epoch` lacks.
     public List<Handover> handoversFrom(long epoch) {
         return handovers.subList(position(epoch), handovers.size());
+    }
+
+    /// The first [#PAGE] of those.
+    public List<Handover> pageFrom(long epoch) {
+        List<Handover> lacking = handoversFrom(epoch);
+        return lacking.subList(0, Math.min(PAGE, lacking.size()));
     }
 
     /// What leads from the genesis to the committee of `epoch`, as a receipt carries it.

@@ -3,7 +3,6 @@ package meridian.replica.catchup;
 import java.util.List;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
-import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
@@ -68,10 +67,7 @@ final class Context {
 
     /// One message's worth of what a peer in `epoch` lacks.
     List<Handover> handoversFrom(long epoch) {
-        EpochChain epochs = follower.epochs();
-        return epochs.handoversFrom(epoch).stream()
-                .limit(FollowMessage.MAX_HANDOVERS)
-                .toList();
+        return follower.epochs().pageFrom(epoch);
     }
 
     void send(Peer.Node to, FollowMessage message) {

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /// behind says that it is unavailable, so that the gateway asks another.
 public final class Reads implements Part {
     private static final int MAX_OPEN_QUERIES_PER_BANK = 4096;
+
+    /// A finding can fill most of a message, so a gateway that lacks more gets those first and asks again.
+    private static final int HANDOVERS_BESIDE_A_FINDING = 16;
+
     private static final Duration HEIGHT_WAIT = Duration.ofMillis(100);
 
     private final Platform platform;
@@ -50,15 +54,21 @@ public final class Reads implements Part {
             admit(gateway, query);
         } else if (message instanceof ClientMessage.Subscribe(long epoch)
                 && epoch < follower.epochs().epoch()) {
-            platform.network()
-                    .send(gateway, new ClientMessage.Epochs(follower.epochs().handoversFrom(epoch)));
+            sendHandovers(gateway, epoch);
         }
+    }
+
+    private void sendHandovers(Peer.Gateway gateway, long epoch) {
+        platform.network()
+                .send(gateway, new ClientMessage.Epochs(follower.epochs().pageFrom(epoch)));
     }
 
     private void admit(Peer.Gateway gateway, Query query) {
         FollowerStatus status = follower.status();
         boolean serves = status.isFollowing() && status.roster().hasBank(gateway.bank()) && isCurrent.getAsBoolean();
-        if (!serves) {
+        boolean isEpochsBehind = follower.epochs().epoch() - query.epoch() > HANDOVERS_BESIDE_A_FINDING;
+        if (isEpochsBehind) sendHandovers(gateway, query.epoch());
+        if (!serves || isEpochsBehind) {
             platform.network().send(gateway, new ClientMessage.Unavailable(query.id()));
             return;
         }
@@ -203,7 +213,7 @@ public final class Reads implements Part {
 
         @Override
         public void answer(Anchor anchor, Finding finding) {
-            send(new ClientMessage.Reply(query.id(), follower.epochs().handoversFrom(query.epoch()), anchor, finding));
+            send(new ClientMessage.Reply(query.id(), follower.epochs().pageFrom(query.epoch()), anchor, finding));
         }
 
         @Override

@@ -70,7 +70,7 @@ class EpochsTest {
     }
 
     /// Rests a member until the standby has its seat, and makes it the next standby.
-    private static void handOver(Consortium consortium, SimNode member) {
+    static void handOver(Consortium consortium, SimNode member) {
         enact(
                 consortium,
                 new Change.RestNode(member.name(), true),

@@ -1,8 +1,10 @@
 package meridian.testkit.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -12,6 +14,7 @@ import meridian.protocol.act.ProvenKey;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.BankSecrets;
+import meridian.protocol.message.FollowMessage;
 import meridian.protocol.roster.Bank;
 import meridian.replica.membership.RulesVersion;
 import meridian.testkit.simulation.Consortium;
@@ -45,6 +48,25 @@ class GovernanceTest {
         consortium.runFor(ofSeconds(1));
 
         assertTrue(traffic.paymentsOf(consortium.bank(0)).stream().allMatch(Payment::isCertified));
+    }
+
+    @Test
+    void aKeyThatWasJustAddedIsTakenThoughTheNodeThatIsAskedIsBehind() {
+        Bank bank = consortium.roster().bank(0);
+        Signer fresh = consortium.keyring().newKey(consortium.newDice());
+        SimNode standby = consortium.node("standby-1");
+        consortium.network().delay(sent -> sent.isTo(standby) && sent.carries(FollowMessage.class), ofMillis(80));
+        var added = new Change.AddKey(
+                bank.name(), Change.KeyKind.PAYMENT, ProvenKey.of(fresh, bank.name(), consortium.domain()));
+        Plots.enact(consortium, consortium.leader(), added, List.of(bank));
+        var core = consortium.bank(0).gateway().core();
+
+        var taken = core.usePaymentKey(fresh, ofSeconds(5));
+        var unknown = core.usePaymentKey(consortium.keyring().newKey(consortium.newDice()), ofSeconds(5));
+        consortium.within(ofSeconds(2)).await("both answers", () -> taken.isDone() && unknown.isDone());
+
+        assertFalse(taken.isCompletedExceptionally());
+        assertInstanceOf(IllegalArgumentException.class, unknown.exceptionNow());
     }
 
     @Test

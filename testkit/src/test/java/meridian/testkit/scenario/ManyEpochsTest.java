@@ -2,9 +2,14 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import meridian.client.Status;
+import meridian.protocol.message.ClientMessage.Epochs;
+import meridian.protocol.message.ClientMessage.Reply;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
@@ -46,5 +51,26 @@ class ManyEpochsTest {
         consortium.awaitCaughtUp(consortium.node("standby-2"));
         var payment = alice.pay(consortium.bank(0).account(0), 1);
         assertEquals(Status.APPLIED, consortium.awaitCertificate(payment).status());
+    }
+
+    /// A gateway starts from the genesis each time, and one message cannot hold every handover for ever.
+    @Test
+    void aGatewayIsSentTheHandoversInPagesAndNotOnceForEachEpoch() {
+        var consortium = Simulation.withSeed(1).standbys(1).start();
+        Host gateway = consortium.bank(0).gateway();
+        consortium.banks().forEach(bank -> bank.gateway().kill());
+        while (consortium.committee().epoch() <= EpochChain.PAGE + 1)
+            EpochsTest.handOver(consortium, consortium.voters().getFirst());
+        var sent = new IntSummaryStatistics();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Epochs(var handovers)) sent.accept(handovers.size());
+            if (message instanceof Reply reply) sent.accept(reply.handovers().size());
+        });
+
+        gateway.start();
+        consortium.awaitCertificate(
+                consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1));
+
+        assertTrue(sent.getMax() <= EpochChain.PAGE && sent.getSum() < 10 * EpochChain.PAGE, sent::toString);
     }
 }
