@@ -2,12 +2,10 @@ package meridian.client.core;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import meridian.client.core.ChainPages.Page;
 import meridian.client.core.GatewayStore.Marker;
-import meridian.protocol.message.Finding;
 import meridian.protocol.message.Finding.Chain.Link;
-import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankState;
@@ -19,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 /// The gateway's copy of its bank's chain, which is what the index holds or is about to. It grows only by certified
 /// results, each naming the one before, so no node can leave a batch out. What was not pushed is pulled.
 final class BankChain {
-    private static final long PAGE_TIMEOUT_NANOS = 5_000_000_000L;
-
     interface Listener {
         /// The next batch of the chain was pulled. The listener must [#append] it.
         void pulled(Link link, Certificate<Commit> certificate);
@@ -36,11 +32,9 @@ final class BankChain {
         void indexFailed(Throwable cause);
     }
 
-    private record Page(List<Link> links, Certificate<Commit> certificate) {}
-
     private final Environment environment;
     private final Loop loop;
-    private final Queries queries;
+    private final ChainPages pages;
     private final Listener listener;
     private Marker marker;
     private @Nullable Certificate<Commit> voucher;
@@ -53,7 +47,7 @@ final class BankChain {
     BankChain(Environment environment, Queries queries, Listener listener) {
         this.environment = environment;
         this.loop = environment.loop();
-        this.queries = queries;
+        this.pages = new ChainPages(environment, queries);
         this.listener = listener;
         marker = environment.store().marker();
     }
@@ -98,13 +92,14 @@ final class BankChain {
         whenStored(environment.store().add(addition), () -> {
             unindexedOperations -= weight;
             indexed.run();
-            if (unindexedOperations == 0) catchUp();
+            if (unindexedOperations == 0 || !own) catchUp();
         });
     }
 
     /// Forgets everything, to index it again from the ledger.
     void clear() {
         generation++;
+        pages.forget();
         marker = Marker.START;
         voucher = null;
         knownLength = 0;
@@ -135,58 +130,35 @@ final class BankChain {
     /// Pulls what is known to be missing, no faster than the index takes it.
     void catchUp() {
         boolean indexKeepsUp = unindexedOperations <= environment.settings().maxQueuedOperations();
-        if (length() < knownLength && indexKeepsUp) pull(Nodes.Route.ARCHIVES, PAGE_TIMEOUT_NANOS);
+        if (!pulling && length() < knownLength && indexKeepsUp) pull(pages.next(marker));
     }
 
     /// Asks the members whether there is more, in case a push was lost.
     void probe() {
         long briefNanos = environment.settings().resendAfter().toNanos();
-        pull(Nodes.Route.MEMBERS, length() < knownLength ? PAGE_TIMEOUT_NANOS : briefNanos);
+        long timeoutNanos = length() < knownLength ? ChainPages.TIMEOUT_NANOS : briefNanos;
+        if (!pulling) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
     }
 
-    private void pull(Nodes.Route route, long timeoutNanos) {
-        if (pulling) return;
+    private void pull(CompletableFuture<Page> coming) {
         pulling = true;
-        long after = length();
-        var question = new Question.Chain(after, marker.height());
-        var _ = queries.ask(
-                        question, route, loop.nanoTime() + timeoutNanos, (found, anchor) -> check(found, anchor, after))
-                .whenComplete((page, _) -> loop.post(() -> {
-                    pulling = false;
-                    if (page != null) take(page);
-                }));
-    }
-
-    private @Nullable Page check(Finding finding, Anchor anchor, long afterSequence) {
-        if (!(finding instanceof Finding.Chain(var links, var last)) || links.isEmpty()) return null;
-        if (!last.result().equals(links.getLast().result()) || !last.isIn(anchor.commit())) return null;
-        for (int i = 0; i < links.size(); i++) {
-            BatchResult result = links.get(i).result();
-            boolean follows = result.sequence() == afterSequence + 1 + i
-                    && (i == 0
-                            || result.previous()
-                                    .equals(links.get(i - 1).result().hash()));
-            if (!follows || result.bank() != environment.bank() || !isWhole(links.get(i))) return null;
-        }
-        return new Page(links, anchor.certificate());
-    }
-
-    private static boolean isWhole(Link link) {
-        return link.result().isApplied()
-                && link.result().batch().equals(link.batch().hash())
-                && link.outcomes().size() == link.batch().count()
-                && link.result().outcomesRoot().equals(link.outcomes().root());
+        var _ = coming.whenComplete((page, _) -> loop.post(() -> {
+            pulling = false;
+            if (page != null) take(page);
+        }));
     }
 
     private void take(Page page) {
-        for (Link link : page.links) {
+        long before = length();
+        for (Link link : page.links()) {
             if (link.result().sequence() != length() + 1) continue;
             if (!isNext(link.result())) {
-                listener.diverged(voucher, page.certificate);
+                listener.diverged(voucher, page.certificate());
                 return;
             }
-            listener.pulled(link, page.certificate);
+            listener.pulled(link, page.certificate());
         }
+        if (length() > before) pages.readAhead(page, marker, knownLength() - length());
         listener.advanced();
         catchUp();
     }

@@ -138,13 +138,14 @@ final class Queries {
         }
     }
 
-    /// A page of history is large, and a node holds a question about the feed until there is news.
-    /// Balances come in numbers that can overload a node, so each silence doubles the time before they are asked
-    /// again.
+    /// A page of history is large, and a node holds a question about the feed until there is news. Balances and pages
+    /// come in numbers that can overload a node, so each silence doubles the time before they are asked again.
     private long patienceNanos(Open<?> query) {
-        long hedgeNanos = environment.settings().hedgeAfter().toNanos();
-        if (query.question instanceof Question.Balance) return hedgeNanos << Math.min(query.silences, MOST_DOUBLINGS);
-        boolean slow = query.route == Nodes.Route.ARCHIVES || query.question instanceof Question.Feed;
-        return hedgeNanos * (slow ? 5 : 1);
+        boolean isPage = query.route == Nodes.Route.ARCHIVES;
+        boolean isSlow = isPage || query.question instanceof Question.Feed;
+        boolean isMany =
+                (isPage && query.question instanceof Question.Chain) || query.question instanceof Question.Balance;
+        long firstNanos = environment.settings().hedgeAfter().toNanos() * (isSlow ? 5 : 1);
+        return isMany ? firstNanos << Math.min(query.silences, MOST_DOUBLINGS) : firstNanos;
     }
 }

@@ -5,6 +5,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.operation.BankOperations;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -13,7 +14,7 @@ import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// A bank's signed operations. They always match the header's root; the signature is checked by [#isSigned].
-public final class Batch implements Writable {
+public final class Batch implements Writable, BankOperations {
     private static final int OVERHEAD_BYTES = 146;
 
     private final BatchHeader header;
@@ -57,6 +58,7 @@ public final class Batch implements Writable {
     }
 
     /// The packed operations, which the caller must not change.
+    @Override
     public byte[] operations() {
         return operations;
     }
@@ -65,6 +67,7 @@ public final class Batch implements Writable {
         return hash;
     }
 
+    @Override
     public int bank() {
         return header.bank();
     }
@@ -95,10 +98,23 @@ public final class Batch implements Writable {
     /// Passes over a batch without copying or hashing it, and returns its bank.
     public static int skip(Reader in) {
         int bank = in.u16();
-        in.skip(PublicKey.BYTES + Long.BYTES + Hash.BYTES);
-        boolean isOpening = in.count(Limits.BATCH_OPERATIONS) == 0;
-        in.skip((isOpening ? Hash.BYTES : in.count(Limits.BATCH_BYTES)) + Signature.BYTES);
+        in.skip((skipToOperations(in) ? in.count(Limits.BATCH_BYTES) : Hash.BYTES) + Signature.BYTES);
         return bank;
+    }
+
+    /// Reads only a batch's bank and operations.
+    public static BankOperations readUnhashed(Reader in) {
+        int bank = in.u16();
+        boolean hasOperations = skipToOperations(in);
+        byte[] operations = hasOperations ? in.bytes(Limits.BATCH_BYTES) : new byte[0];
+        in.skip((hasOperations ? 0 : Hash.BYTES) + Signature.BYTES);
+        return new BankOperations.Unhashed(bank, operations);
+    }
+
+    /// From just after the bank. Says whether there are any: an opening has its nonce in their place.
+    private static boolean skipToOperations(Reader in) {
+        in.skip(PublicKey.BYTES + Long.BYTES + Hash.BYTES);
+        return in.count(Limits.BATCH_OPERATIONS) > 0;
     }
 
     @Override

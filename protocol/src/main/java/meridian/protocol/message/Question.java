@@ -42,9 +42,10 @@ public sealed interface Question extends Writable {
         }
     }
 
-    /// The bank's applied batches from sequence `afterSequence + 1` on. With none, the node is unavailable.
+    /// The bank's applied batches, from the first that is above `afterSequence` and at `afterHeight` or later. With
+    /// none, the node is unavailable.
     ///
-    /// @param afterHeight the height that applied `afterSequence`, or 0. The next batch is in that block or later
+    /// @param afterHeight the height that applied `afterSequence`, or a later one to read ahead
     record Chain(long afterSequence, long afterHeight) implements Question {
         @Override
         public void write(Writer out) {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
+import meridian.protocol.operation.BankOperations;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Writer;
@@ -27,9 +28,14 @@ public final class BlockFeeds {
     ///
     /// @throws MalformedException unless they match the results' summary
     public static BlockFeeds of(Block block, BlockResults results) {
+        return of(block.batches(), results);
+    }
+
+    /// The same from the block's batches alone.
+    public static BlockFeeds of(List<? extends BankOperations> batches, BlockResults results) {
         var entries = new TreeMap<Integer, Writer>();
         list(
-                block,
+                batches,
                 results,
                 (bank, bytes, length) ->
                         entries.computeIfAbsent(bank, _ -> new Writer()).raw(bytes, 0, length));
@@ -40,7 +46,7 @@ public final class BlockFeeds {
         for (var feed : extended) {
             var packed =
                     new Bytes(Objects.requireNonNull(entries.get(feed.bank())).toBytes());
-            heads.add(new FeedSection(block.height(), packed)
+            heads.add(new FeedSection(results.height(), packed)
                     .extend(feed.bank(), feed.before())
                     .hash());
         }
@@ -50,12 +56,20 @@ public final class BlockFeeds {
     }
 
     /// One bank's entries, without hashing. Empty unless [FeedResults#positionOf] finds the bank.
-    public static FeedSection section(Block block, BlockResults results, int bank) {
+    public static FeedSection section(List<? extends BankOperations> batches, BlockResults results, int bank) {
         var packed = new Writer();
-        list(block, results, (owner, bytes, length) -> {
-            if (owner == bank) packed.raw(bytes, 0, length);
+        list(batches, results, new FeedEntries.Sink() {
+            @Override
+            public void entry(int owner, byte[] bytes, int length) {
+                packed.raw(bytes, 0, length);
+            }
+
+            @Override
+            public boolean wants(int owner) {
+                return owner == bank;
+            }
         });
-        return new FeedSection(block.height(), new Bytes(packed.toBytes()));
+        return new FeedSection(results.height(), new Bytes(packed.toBytes()));
     }
 
     /// Ends a page at this block, in which the bank must have entries.
@@ -65,8 +79,8 @@ public final class BlockFeeds {
         return new FeedPage.InBlock(TreePath.in(tree, position), results.summary());
     }
 
-    private static void list(Block block, BlockResults results, FeedEntries.Sink sink) {
+    private static void list(List<? extends BankOperations> batches, BlockResults results, FeedEntries.Sink sink) {
         int banks = results.summary().bankNames().leaves();
-        FeedEntries.list(block.batches(), results.batches(), results.feeds().effects(), banks, sink);
+        FeedEntries.list(batches, results.batches(), results.feeds().effects(), banks, sink);
     }
 }

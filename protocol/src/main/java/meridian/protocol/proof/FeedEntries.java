@@ -2,8 +2,8 @@ package meridian.protocol.proof;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import meridian.protocol.chain.Batch;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.BankOperations;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.FeedEntry.Event;
@@ -46,7 +46,11 @@ public final class FeedEntries {
     ///
     /// @throws MalformedException if the results cannot be those of these batches
     public static void list(
-            List<Batch> batches, List<BlockResults.OfBatch> results, Effects effects, int banks, Sink sink) {
+            List<? extends BankOperations> batches,
+            List<BlockResults.OfBatch> results,
+            Effects effects,
+            int banks,
+            Sink sink) {
         var entries = new FeedEntries(effects, sink);
         for (int i = 0; i < batches.size(); i++)
             entries.addBatch(batches.get(i), results.get(i).outcomes());
@@ -55,7 +59,7 @@ public final class FeedEntries {
         MalformedException.require(!entries.balances.hasRemaining(), "more balances than entries");
     }
 
-    private void addBatch(Batch batch, Outcomes outcomes) {
+    private void addBatch(BankOperations batch, Outcomes outcomes) {
         var operation = new OperationCursor(batch.bank(), batch.operations());
         for (byte outcome : outcomes.codes().array()) {
             operation.next();

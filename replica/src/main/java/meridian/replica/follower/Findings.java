@@ -32,12 +32,14 @@ final class Findings {
         int bytes = 0;
         for (byte[] record : records) {
             if (bytes >= Finding.Chain.PAGE_BYTES) break;
-            BlockResults results = StoredBlock.resultsIn(record);
-            for (var entry : StoredBlock.batchesIn(record, bank).entrySet()) {
-                Finding.Chain.Link link = link(entry.getValue(), entry.getKey(), results);
-                boolean isNext =
-                        link.result().isApplied() && link.result().sequence() == afterSequence + 1 + links.size();
-                if (!isNext || links.size() == Finding.Chain.MAX_LINKS) continue;
+            StoredBlock.Part part = StoredBlock.partOf(record, bank);
+            for (var entry : part.batches().entrySet()) {
+                Finding.Chain.Link link = link(entry.getValue(), entry.getKey(), part.results());
+                long sequence = link.result().sequence();
+                boolean isNext = links.isEmpty()
+                        ? sequence > afterSequence
+                        : sequence == links.getLast().result().sequence() + 1;
+                if (!link.result().isApplied() || !isNext || links.size() == Finding.Chain.MAX_LINKS) continue;
                 links.add(link);
                 bytes += link.batch().sizeBytes();
                 lastRecord = record;
@@ -75,16 +77,16 @@ final class Findings {
         int bank = state.bank();
         var sections = new ArrayList<FeedSection>();
         FeedHead start = null;
-        StoredBlock last = null;
+        StoredBlock.Unhashed last = null;
         int bytes = 0;
         for (byte[] record : records) {
             if (bytes >= Finding.Chain.PAGE_BYTES || sections.size() == FeedPage.MAX_SECTIONS) break;
-            StoredBlock block = StoredBlock.decode(record);
+            StoredBlock.Unhashed block = StoredBlock.unhashed(record);
             FeedResults feeds = block.results().feeds();
             FeedHead before = feeds.extended().get(feeds.positionOf(bank)).before();
             if (last == null ? before.height() >= fromHeight : before.height() != last.height()) break;
             if (start == null) start = before;
-            sections.add(BlockFeeds.section(block.block(), block.results(), bank));
+            sections.add(BlockFeeds.section(block.batches(), block.results(), bank));
             bytes += sections.getLast().packed().size();
             last = block;
         }
@@ -92,7 +94,7 @@ final class Findings {
         boolean reachesEnd = last.height() == state.state().feed().height();
         FeedPage.End end = reachesEnd
                 ? new FeedPage.InState(state)
-                : BlockFeeds.of(last.block(), last.results()).endFor(bank);
+                : BlockFeeds.of(last.batches(), last.results()).endFor(bank);
         var page = new Finding.Feed(new FeedPage(bank, start, sections, end));
         return Optional.of(new Found(reachesEnd ? stateHeight : last.height(), page));
     }

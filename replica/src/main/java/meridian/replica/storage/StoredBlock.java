@@ -10,6 +10,8 @@ import java.util.function.UnaryOperator;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.operation.BankOperations;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -100,24 +102,42 @@ public record StoredBlock(
     }
 
     public static BlockResults resultsIn(byte[] record) {
-        Reader in = atCertificate(record);
-        in.optional(Certificate::readCommit);
-        return BlockResults.read(in);
+        return BlockResults.read(atResults(record));
     }
 
-    /// One bank's batches by their position in the block. The other banks' are passed over without being hashed,
-    /// which is most of the cost of [#decode].
-    public static SortedMap<Integer, Batch> batchesIn(byte[] record, int bank) {
-        Reader in = atCertificate(record);
-        in.optional(Certificate::readCommit);
-        BlockResults.read(in);
+    /// A block's results, and one bank's batches by their position in it.
+    public record Part(BlockResults results, SortedMap<Integer, Batch> batches) {}
+
+    /// The other banks' batches are passed over without being hashed, which is most of the cost of [#decode].
+    public static Part partOf(byte[] record, int bank) {
+        Reader in = atResults(record);
+        var part = new Part(BlockResults.read(in), new TreeMap<>());
         BlockHeader.read(in);
-        var batches = new TreeMap<Integer, Batch>();
         for (int position = 0, count = in.u32(); position < count; position++) {
             var start = ByteBuffer.wrap(record, record.length - in.remaining(), in.remaining());
-            if (Batch.skip(in) == bank) batches.put(position, Batch.read(new Reader(start)));
+            if (Batch.skip(in) == bank) part.batches.put(position, Batch.read(new Reader(start)));
         }
-        return batches;
+        return part;
+    }
+
+    /// All that it takes to list a block's feed entries, which their reader checks.
+    public record Unhashed(BlockResults results, List<BankOperations> batches) {
+        public long height() {
+            return results.height();
+        }
+    }
+
+    public static Unhashed unhashed(byte[] record) {
+        Reader in = atResults(record);
+        BlockResults results = BlockResults.read(in);
+        BlockHeader.read(in);
+        return new Unhashed(results, in.list(Limits.BLOCK_BATCHES, Batch::readUnhashed));
+    }
+
+    private static Reader atResults(byte[] record) {
+        Reader in = atCertificate(record);
+        in.optional(Certificate::readCommit);
+        return in;
     }
 
     private static Reader atCertificate(byte[] record) {

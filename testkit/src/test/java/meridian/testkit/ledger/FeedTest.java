@@ -106,7 +106,7 @@ class FeedTest {
                 bank,
                 first.extended().get(first.positionOf(bank)).before(),
                 blocks.stream()
-                        .map(block -> BlockFeeds.section(block.block(), block.results(), bank))
+                        .map(block -> BlockFeeds.section(block.block().batches(), block.results(), bank))
                         .toList(),
                 endInState
                         ? new FeedPage.InState(BUSY.ledger().proveBank(bank))

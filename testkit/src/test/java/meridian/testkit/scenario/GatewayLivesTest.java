@@ -11,14 +11,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.GatewayState;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Message;
+import meridian.protocol.message.Question;
+import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
@@ -142,6 +146,35 @@ class GatewayLivesTest {
 
         assertReplayOf(first);
         assertReplayOf(last);
+    }
+
+    @Test
+    void aRebuildThatReadsAheadOverUnevenPagesMissesNoId() {
+        var random = new Random(1);
+        var samples = new ArrayList<Payment>();
+        for (int burst = 0; burst < 30; burst++) {
+            var transfers = Stream.generate(() -> new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 5000));
+            samples.add(consortium.awaitCertificate(
+                    bank.submit(transfers.limit(8000).toList()).getLast()));
+            consortium.runFor(ofMillis(random.nextInt(5) == 0 ? 1000 : 10));
+        }
+        var askedAfter = new ArrayList<Question.Chain>();
+        consortium.network().alter(envelope -> {
+            if (envelope.message() instanceof ClientMessage.Query(var _, var _, Question.Chain asked))
+                askedAfter.add(asked);
+            return List.of(envelope.message());
+        });
+        bank.gateway().wipe();
+        bank.gateway().start();
+
+        samples.forEach(this::assertReplayOf);
+        assertTrue(
+                askedAfter.stream()
+                                .map(Question.Chain::afterSequence)
+                                .distinct()
+                                .count()
+                        < askedAfter.stream().distinct().count(),
+                "it never asked for several pages at once");
     }
 
     @Test

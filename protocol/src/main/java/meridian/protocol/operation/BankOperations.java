@@ -1,0 +1,11 @@
+package meridian.protocol.operation;
+
+/// One bank's packed operations. A batch is that and more, but reading one costs a hash of every operation.
+public interface BankOperations {
+    int bank();
+
+    byte[] operations();
+
+    /// Bytes that nothing vouches for.
+    record Unhashed(int bank, byte[] operations) implements BankOperations {}
+}
