@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -40,7 +41,7 @@ import tools.jackson.databind.JsonNode;
             "If no watcher answers, the other nodes' proofs are taken."
         })
 public final class EvidenceCommand implements Subcommand {
-    private static final Duration PATIENCE = Duration.ofMillis(1200);
+    private static final int MAX_WAIT_MILLIS = 600_000;
     private static final int MAX_PROOFS = 1 << 16;
 
     @Mixin
@@ -49,11 +50,17 @@ public final class EvidenceCommand implements Subcommand {
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where to write the proofs.")
     Path out = Path.of("");
 
+    @Option(names = "--wait-ms", paramLabel = "N", description = "How long each node has to answer (default: 1200).")
+    int waitMillis = 1200;
+
     @Override
     public Integer call() throws IOException {
+        if (waitMillis < 1 || waitMillis > MAX_WAIT_MILLIS) throw new CommandFailure("--wait-ms must be from 1 to " + MAX_WAIT_MILLIS);
         Cluster cluster = dir.open();
-        Map<Entry, byte[]> answers = ask(cluster);
+        Map<Entry, byte[]> answers = ask(cluster, Duration.ofMillis(waitMillis));
         if (answers.isEmpty()) throw new CommandFailure("no node answers, so nothing is known of any proof");
+        List<Entry> silent = cluster.nodes().stream().filter(node -> !answers.containsKey(node)).toList();
+        if (!silent.isEmpty()) Terminal.note("No answer from " + silent + "; --wait-ms gives slow nodes longer");
         if (answers.keySet().stream().anyMatch(EvidenceCommand::isWatcher)) {
             answers.keySet().removeIf(node -> !isWatcher(node));
         }
@@ -87,10 +94,10 @@ public final class EvidenceCommand implements Subcommand {
     }
 
     /// Asks every node at once, so that those that are paused cost one wait in all.
-    private static Map<Entry, byte[]> ask(Cluster cluster) throws IOException {
+    private static Map<Entry, byte[]> ask(Cluster cluster, Duration patience) throws IOException {
         try (var http = new ClusterHttp(cluster)) {
             var pending = new LinkedHashMap<Entry, CompletableFuture<Optional<HttpResponse<byte[]>>>>();
-            cluster.nodes().forEach(node -> pending.put(node, http.probe(node, "/v1/evidence", PATIENCE)));
+            cluster.nodes().forEach(node -> pending.put(node, http.probe(node, "/v1/evidence", patience)));
             var answers = new LinkedHashMap<Entry, byte[]>();
             pending.forEach((node, answer) -> answer.join()
                     .filter(response -> response.statusCode() == 200)
