@@ -55,11 +55,14 @@ public final class EvidenceCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        if (waitMillis < 1 || waitMillis > MAX_WAIT_MILLIS) throw new CommandFailure("--wait-ms must be from 1 to " + MAX_WAIT_MILLIS);
+        if (waitMillis < 1 || waitMillis > MAX_WAIT_MILLIS)
+            throw new CommandFailure("--wait-ms must be from 1 to " + MAX_WAIT_MILLIS);
         Cluster cluster = dir.open();
         Map<Entry, byte[]> answers = ask(cluster, Duration.ofMillis(waitMillis));
         if (answers.isEmpty()) throw new CommandFailure("no node answers, so nothing is known of any proof");
-        List<Entry> silent = cluster.nodes().stream().filter(node -> !answers.containsKey(node)).toList();
+        List<Entry> silent = cluster.nodes().stream()
+                .filter(node -> !answers.containsKey(node))
+                .toList();
         if (!silent.isEmpty()) Terminal.note("No answer from " + silent + "; --wait-ms gives slow nodes longer");
         if (answers.keySet().stream().anyMatch(EvidenceCommand::isWatcher)) {
             answers.keySet().removeIf(node -> !isWatcher(node));

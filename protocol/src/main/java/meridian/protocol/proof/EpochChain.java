@@ -104,6 +104,11 @@ public final class EpochChain {
         return lacking.subList(0, Math.min(PAGE, lacking.size()));
     }
 
+    /// Whether a ceremony has ended this epoch or a later one.
+    public boolean wasRestartedSince(long epoch) {
+        return handoversFrom(epoch).stream().anyMatch(Handover.Restarted.class::isInstance);
+    }
+
     /// What leads from the genesis to the committee of `epoch`, as a receipt carries it.
     public List<Handover> handoversTo(long epoch) {
         return handovers.subList(0, position(epoch));

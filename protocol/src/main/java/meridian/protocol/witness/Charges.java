@@ -10,7 +10,6 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.proof.EpochChain;
-import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -96,8 +95,7 @@ final class Charges {
     /// Later committees that the corrupt one vouched for are no better than it, so only a ceremony ends the halt.
     private boolean halts(List<Charge> ofOneEpoch) {
         Committee committee = ofOneEpoch.getFirst().committee();
-        return ofOneEpoch.size() > committee.faults()
-                && epochs.handoversFrom(committee.epoch()).stream().allMatch(Handover.Certified.class::isInstance);
+        return ofOneEpoch.size() > committee.faults() && !epochs.wasRestartedSince(committee.epoch());
     }
 
     private static String explain(List<Charge> ofOneEpoch) {

@@ -2,7 +2,6 @@ package meridian.replica.audit;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -62,11 +61,11 @@ public final class Accountability implements Part {
     private final Surroundings around;
     private final Loop loop;
     private final CaseFiles files;
+    private final Alarms alarms;
     private final Witness witness;
     private final AuditLane lane;
 
     private volatile List<Charge> charges;
-    private volatile @Nullable Alarm alarm;
     private volatile @Nullable String halt;
     private volatile EpochChain epochs;
     private volatile Roster roster;
@@ -86,9 +85,7 @@ public final class Accountability implements Part {
         roster = genesis.roster();
         files = new CaseFiles(platform.disk());
         charges = List.copyOf(files.charges());
-        alarm = files.alarms().stream()
-                .min(Comparator.comparingLong(Alarm::height))
-                .orElse(null);
+        alarms = new Alarms(files);
         lane = new AuditLane(platform.loop("audit")::post, epochs.domain(), this::faultAt);
         witness = new Witness(
                 loop, platform.network(), settings, platform.random().nextLong(), epochs, charges, new Findings());
@@ -121,6 +118,7 @@ public final class Accountability implements Part {
     public void restored(Commit commit, Roster now, EpochChain chain) {
         roster = now;
         epochs = chain;
+        loop.post(() -> alarms.follow(chain));
         witness.follow(chain, Audience.of(self, now));
         witness.settled(commit);
     }
@@ -137,6 +135,7 @@ public final class Accountability implements Part {
     public void follow(EpochChain chain) {
         if (chain.epoch() == epochs.epoch()) return;
         epochs = chain;
+        loop.post(() -> alarms.follow(chain));
         witness.follow(chain, Audience.of(self, roster));
     }
 
@@ -153,7 +152,7 @@ public final class Accountability implements Part {
     }
 
     public AuditReport report() {
-        return new AuditReport(charges, epochs, halt, alarm, lane.checked());
+        return new AuditReport(charges, epochs, halt, alarms.current(), lane.checked());
     }
 
     /// Offered until the bank is barred. Any member orders it, so one honest holder of the proof is enough.
@@ -174,15 +173,8 @@ public final class Accountability implements Part {
                 }));
     }
 
-    private void raise(Alarm next) {
-        Alarm known = alarm;
-        boolean addsNothing = known != null
-                && (known.height() < next.height()
-                        || (known.height() == next.height() && !known.signers().isEmpty()));
-        if (addsNothing) return;
-        files.store(next);
-        alarm = next;
-        LOG.log(Level.ERROR, "audit alarm: " + next.describe());
+    private void raise(Alarm alarm) {
+        alarms.raise(alarm, epochs);
     }
 
     private final class Findings implements Host {
@@ -205,7 +197,9 @@ public final class Accountability implements Part {
 
         @Override
         public void contradicted(Certificate<Commit> certificate, Commit own) {
-            raise(Alarm.of(own.height(), Faults.ofResult(own, certificate.statement()), certificate, epochs));
+            Commit rival = certificate.statement();
+            raise(Alarm.of(own.height(), Faults.ofResult(own, rival), certificate, epochs)
+                    .ofRivalIn(rival.epoch()));
         }
 
         @Override

@@ -22,6 +22,7 @@ public final class CaseFiles {
     private static final String FOLDER = "evidence";
     private static final String PROOF = ".proof";
     private static final String ALARM = ".alarm";
+    private static final String SETTLED = ".settled";
     private static final String PARTIAL = "partial";
     private static final int VERSION = 1;
     private static final int MAX_BYTES = 64 << 10;
@@ -46,6 +47,12 @@ public final class CaseFiles {
 
     void store(Alarm alarm) {
         store(alarm.height() + ALARM, alarm);
+    }
+
+    /// The file is kept for the record, under a name that is not loaded.
+    void retire(Alarm alarm) {
+        folder.rename(alarm.height() + ALARM, alarm.height() + SETTLED);
+        folder.sync();
     }
 
     private void store(String name, Writable content) {
