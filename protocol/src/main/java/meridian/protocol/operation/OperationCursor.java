@@ -2,20 +2,24 @@ package meridian.protocol.operation;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import java.nio.ByteBuffer;
 import java.util.UUID;
+import meridian.protocol.wire.BigEndian;
 
 /// Walks packed operations without allocating. [#next] checks the structure as it goes, so the bytes
 /// may be hostile. A field that the current kind lacks reads as zero.
 public final class OperationCursor {
     private static final Kind[] KINDS = Kind.values();
+    /// The head byte of a transfer with no options.
+    private static final int PLAIN_TRANSFER = Kind.TRANSFER.ordinal();
 
     private final int bank;
-    private final ByteBuffer packed;
+    private final byte[] packed;
     private int start;
     private int end;
     private int options;
-    private Kind kind = Kind.CANCEL;
+    /// An index into [#KINDS], since storing a reference for each operation would run the collector's barriers.
+    private int kindCode = Kind.CANCEL.ordinal();
+
     private long accountKey;
     private long counterpartyKey;
     private long amount;
@@ -26,15 +30,33 @@ public final class OperationCursor {
     /// A cursor that stands before the first operation of one bank's batch.
     public OperationCursor(int bank, byte[] packed) {
         this.bank = bank;
-        this.packed = ByteBuffer.wrap(packed);
+        this.packed = packed;
     }
 
     /// Moves to the next operation, or returns false at the end.
     public boolean next() {
-        if (end == packed.limit()) return false;
+        if (end == packed.length) return false;
         start = end;
-        readHead(Byte.toUnsignedInt(packed.get(start)));
-        require(Layout.fixedBytes(kind, options) <= packed.limit() - start, "an operation ends too early");
+        if (packed[start] == PLAIN_TRANSFER && packed.length - start >= Operations.TRANSFER_BYTES) readPlainTransfer();
+        else readAny();
+        return true;
+    }
+
+    /// Nearly every operation is one, and this is small enough to be compiled into the caller's loop.
+    private void readPlainTransfer() {
+        kindCode = PLAIN_TRANSFER;
+        options = 0;
+        end = start + 1 + Layout.ID_BYTES;
+        accountKey = AccountId.key(bank, takeNumber());
+        counterpartyKey = takeLong();
+        amount = takeLong();
+        deadlineMs = Operation.NO_DEADLINE;
+        referenceBytes = 0;
+    }
+
+    private void readAny() {
+        Kind kind = readHead(Byte.toUnsignedInt(packed[start]));
+        require(Layout.fixedBytes(kind, options) <= packed.length - start, "an operation ends too early");
         end = start + 1 + Layout.ID_BYTES;
         accountKey = (kind.fields & Layout.ACCOUNT) == 0 ? 0 : AccountId.key(bank, takeNumber());
         counterpartyKey = (kind.fields & Layout.COUNTERPARTY) == 0 ? 0 : takeLong();
@@ -43,7 +65,6 @@ public final class OperationCursor {
         if ((kind.fields & Layout.HOLD_ID) != 0) end += Layout.ID_BYTES;
         deadlineMs = (options & Layout.DEADLINE) == 0 ? Operation.NO_DEADLINE : takeDeadline();
         referenceBytes = (options & Layout.REFERENCE) == 0 ? 0 : takeReference();
-        return true;
     }
 
     /// Makes [#next] read the operation at this offset, which [#start] gave earlier.
@@ -66,15 +87,15 @@ public final class OperationCursor {
     }
 
     public Kind kind() {
-        return kind;
+        return KINDS[kindCode];
     }
 
     public long idHigh() {
-        return packed.getLong(start + 1);
+        return BigEndian.getLong(packed, start + 1);
     }
 
     public long idLow() {
-        return packed.getLong(start + 1 + Long.BYTES);
+        return BigEndian.getLong(packed, start + 1 + Long.BYTES);
     }
 
     public UUID id() {
@@ -98,7 +119,7 @@ public final class OperationCursor {
 
     /// The hold that a post or a void decides.
     public UUID holdId() {
-        return new UUID(packed.getLong(holdIdAt), packed.getLong(holdIdAt + Long.BYTES));
+        return new UUID(BigEndian.getLong(packed, holdIdAt), BigEndian.getLong(packed, holdIdAt + Long.BYTES));
     }
 
     public long deadlineMs() {
@@ -115,13 +136,14 @@ public final class OperationCursor {
     }
 
     public Reference reference() {
-        return Reference.of(packed.array(), end - referenceBytes, referenceBytes);
+        return Reference.of(packed, end - referenceBytes, referenceBytes);
     }
 
     /// The current operation as a value.
     public Operation operation() {
         var own = AccountId.ofKey(accountKey);
         var other = AccountId.ofKey(counterpartyKey);
+        Kind kind = kind();
         return switch (kind) {
             case TRANSFER -> new Operation.Transfer(id(), own, other, amount, deadlineMs, reference(), linked());
             case CANCEL -> new Operation.Cancel(id());
@@ -134,24 +156,26 @@ public final class OperationCursor {
         };
     }
 
-    private void readHead(int head) {
+    private Kind readHead(int head) {
         int code = head & Layout.KIND_MASK;
         require(code < KINDS.length, "unknown kind of operation");
-        kind = KINDS[code];
+        kindCode = code;
+        Kind kind = KINDS[code];
         options = head & ~Layout.KIND_MASK;
         require((options & ~kind.allowedOptions) == 0, "an operation has an option that its kind does not allow");
         require((kind.requiredOptions & ~options) == 0, "an operation lacks an option that its kind requires");
+        return kind;
     }
 
     private long takeNumber() {
         end += Layout.NUMBER_BYTES;
         // The id lies just before, so eight bytes can be read at once.
-        return packed.getLong(end - Long.BYTES) & AccountId.MAX_NUMBER;
+        return BigEndian.getLong(packed, end - Long.BYTES) & AccountId.MAX_NUMBER;
     }
 
     private long takeLong() {
         end += Long.BYTES;
-        return packed.getLong(end - Long.BYTES);
+        return BigEndian.getLong(packed, end - Long.BYTES);
     }
 
     private long takeDeadline() {
@@ -161,10 +185,10 @@ public final class OperationCursor {
     }
 
     private int takeReference() {
-        require(end < packed.limit(), "an operation ends too early");
-        int length = packed.get(end++);
+        require(end < packed.length, "an operation ends too early");
+        int length = packed[end++];
         require(length > 0 && length <= Reference.MAX_BYTES, "a reference must have 1 to 32 bytes");
-        require(length <= packed.limit() - end, "an operation ends too early");
+        require(length <= packed.length - end, "an operation ends too early");
         end += length;
         return length;
     }

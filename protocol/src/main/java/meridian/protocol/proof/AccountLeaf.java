@@ -1,9 +1,7 @@
 package meridian.protocol.proof;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.wire.BigEndian;
 
 /// The layout of one leaf of an account tree, the same in memory, in snapshots and in proofs.
 ///
@@ -22,12 +20,10 @@ public final class AccountLeaf {
     /// Some of the balance is reserved, and the tree of held amounts says how much.
     public static final int HELD = 4;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
     private AccountLeaf() {}
 
     public static long firstKey(byte[] bytes, int leaf) {
-        return (long) LONG.get(bytes, leaf);
+        return BigEndian.getLong(bytes, leaf);
     }
 
     public static long lastNumber(byte[] bytes, int leaf) {
@@ -39,7 +35,7 @@ public final class AccountLeaf {
     }
 
     public static void setRange(byte[] bytes, int leaf, long firstKey, long lastNumber, int count) {
-        LONG.set(bytes, leaf, firstKey);
+        BigEndian.putLong(bytes, leaf, firstKey);
         setAccount(bytes, leaf + Long.BYTES, lastNumber, count);
     }
 
@@ -67,22 +63,22 @@ public final class AccountLeaf {
     }
 
     public static long number(byte[] bytes, int cell) {
-        return AccountId.numberOf((long) LONG.get(bytes, cell));
+        return AccountId.numberOf(BigEndian.getLong(bytes, cell));
     }
 
     public static int flags(byte[] bytes, int cell) {
-        return (int) ((long) LONG.get(bytes, cell) >>> AccountId.NUMBER_BITS);
+        return (int) (BigEndian.getLong(bytes, cell) >>> AccountId.NUMBER_BITS);
     }
 
     public static void setAccount(byte[] bytes, int cell, long number, int flags) {
-        LONG.set(bytes, cell, (long) flags << AccountId.NUMBER_BITS | number);
+        BigEndian.putLong(bytes, cell, (long) flags << AccountId.NUMBER_BITS | number);
     }
 
     public static long amount(byte[] bytes, int cell) {
-        return (long) LONG.get(bytes, cell + Long.BYTES);
+        return BigEndian.getLong(bytes, cell + Long.BYTES);
     }
 
     public static void setAmount(byte[] bytes, int cell, long amount) {
-        LONG.set(bytes, cell + Long.BYTES, amount);
+        BigEndian.putLong(bytes, cell + Long.BYTES, amount);
     }
 }

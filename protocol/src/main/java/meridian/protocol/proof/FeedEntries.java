@@ -1,12 +1,12 @@
 package meridian.protocol.proof;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.BankOperations;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.FeedEntry.Event;
+import meridian.protocol.wire.BigEndian;
 import meridian.protocol.wire.MalformedException;
 
 /// Lists a block's [FeedEntry] bytes without allocating for each. Execution hashes them and a node that serves a feed
@@ -31,14 +31,18 @@ public final class FeedEntries {
     private static final int BALANCE = 46;
     private static final int TAIL = 54;
 
-    private final ByteBuffer entry = ByteBuffer.allocate(128);
-    private final ByteBuffer balances;
+    private final byte[] entry = new byte[128];
+    private final byte[] balances;
     private final Sink sink;
+    private int balancesRead;
     private int index;
     private int length;
 
-    private FeedEntries(Effects effects, Sink sink) {
-        this.balances = ByteBuffer.wrap(effects.balances().array());
+    /// Lists a block in steps: [#addBatch] for each batch, then [#addEndOfBlock].
+    ///
+    /// @param balances begins with [Effects#balances], of which each step needs only its own to be there yet
+    public FeedEntries(byte[] balances, Sink sink) {
+        this.balances = balances;
         this.sink = sink;
     }
 
@@ -51,15 +55,19 @@ public final class FeedEntries {
             Effects effects,
             int banks,
             Sink sink) {
-        var entries = new FeedEntries(effects, sink);
+        var entries = new FeedEntries(effects.balances().array(), sink);
         for (int i = 0; i < batches.size(); i++)
             entries.addBatch(batches.get(i), results.get(i).outcomes());
-        effects.expired().forEach(entries::addExpiry);
-        if (effects.closedDay() != 0) entries.addEndOfDay(effects.closedDay(), banks);
-        MalformedException.require(!entries.balances.hasRemaining(), "more balances than entries");
+        entries.addEndOfBlock(effects, banks);
     }
 
-    private void addBatch(BankOperations batch, Outcomes outcomes) {
+    public void addEndOfBlock(Effects effects, int banks) {
+        effects.expired().forEach(this::addExpiry);
+        if (effects.closedDay() != 0) addEndOfDay(effects.closedDay(), banks);
+        MalformedException.require(balancesRead == effects.balances().size(), "more balances than entries");
+    }
+
+    public void addBatch(BankOperations batch, Outcomes outcomes) {
         var operation = new OperationCursor(batch.bank(), batch.operations());
         for (byte outcome : outcomes.codes().array()) {
             operation.next();
@@ -94,9 +102,9 @@ public final class FeedEntries {
 
     private void addEndOfDay(long day, int banks) {
         begin(Event.DAY_CLOSED, 0, 0, day);
-        entry.put(PAYEE, (byte) 0).putLong(ACCOUNT, 0).putLong(COUNTERPARTY, 0).putLong(BALANCE, 0);
+        setSide(0, 0, false, 0);
         for (int bank = 0; bank < banks; bank++) {
-            if (sink.wants(bank)) sink.entry(bank, entry.array(), length);
+            if (sink.wants(bank)) sink.entry(bank, entry, length);
         }
     }
 
@@ -104,12 +112,12 @@ public final class FeedEntries {
         begin(event, operation.idHigh(), operation.idLow(), operation.amount());
         int at = TAIL;
         if (event == Event.HOLD_PLACED) {
-            entry.putLong(at, operation.deadlineMs());
+            BigEndian.putLong(entry, at, operation.deadlineMs());
             at += Long.BYTES;
         }
         int referenceBytes = operation.referenceBytes();
-        entry.put(at++, (byte) referenceBytes);
-        if (referenceBytes > 0) entry.put(at, packed, operation.end() - referenceBytes, referenceBytes);
+        entry[at++] = (byte) referenceBytes;
+        if (referenceBytes > 0) System.arraycopy(packed, operation.end() - referenceBytes, entry, at, referenceBytes);
         length = at + referenceBytes;
         return this;
     }
@@ -122,9 +130,12 @@ public final class FeedEntries {
 
     /// Writes what both sides' entries share, with an empty reference.
     private void begin(Event event, long idHigh, long idLow, long amount) {
-        entry.putInt(0, index).put(EVENT, (byte) event.ordinal());
-        entry.putLong(ID, idHigh).putLong(ID + Long.BYTES, idLow).putLong(AMOUNT, amount);
-        entry.put(TAIL, (byte) 0);
+        BigEndian.putInt(entry, 0, index);
+        entry[EVENT] = (byte) event.ordinal();
+        BigEndian.putLong(entry, ID, idHigh);
+        BigEndian.putLong(entry, ID + Long.BYTES, idLow);
+        BigEndian.putLong(entry, AMOUNT, amount);
+        entry[TAIL] = 0;
         length = TAIL + 1;
     }
 
@@ -134,11 +145,18 @@ public final class FeedEntries {
     }
 
     private void send(long accountKey, long counterpartyKey, boolean payee) {
-        MalformedException.require(balances.remaining() >= Long.BYTES, "fewer balances than entries");
-        long balance = balances.getLong();
+        MalformedException.require(balances.length - balancesRead >= Long.BYTES, "fewer balances than entries");
+        long balance = BigEndian.getLong(balances, balancesRead);
+        balancesRead += Long.BYTES;
         if (!sink.wants(AccountId.bankOf(accountKey))) return;
-        entry.put(PAYEE, (byte) (payee ? 1 : 0)).putLong(BALANCE, balance);
-        entry.putLong(ACCOUNT, accountKey).putLong(COUNTERPARTY, counterpartyKey);
-        sink.entry(AccountId.bankOf(accountKey), entry.array(), length);
+        setSide(accountKey, counterpartyKey, payee, balance);
+        sink.entry(AccountId.bankOf(accountKey), entry, length);
+    }
+
+    private void setSide(long accountKey, long counterpartyKey, boolean payee, long balance) {
+        entry[PAYEE] = (byte) (payee ? 1 : 0);
+        BigEndian.putLong(entry, ACCOUNT, accountKey);
+        BigEndian.putLong(entry, COUNTERPARTY, counterpartyKey);
+        BigEndian.putLong(entry, BALANCE, balance);
     }
 }

@@ -26,6 +26,7 @@ import meridian.protocol.wire.Reader;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.Snapshot;
 import meridian.replica.membership.RulesVersion;
 import meridian.replica.port.Part;
@@ -71,7 +72,7 @@ public final class Follower implements Part {
         pipeline = new Pipeline(this, new Snapshotter(platform, this), listeners);
         recovery = new Recovery(platform, this, pipeline, () -> {
             OpeningBalances balances = opening.get();
-            return balances == null ? null : Ledger.open(genesis, scheme, balances, platform::parallel);
+            return balances == null ? null : Ledger.open(genesis, scheme, balances, Parallel.of(platform));
         });
     }
 

@@ -8,6 +8,7 @@ import meridian.protocol.proof.Anchor;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.Manifest;
+import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.StateAssembler;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.SnapshotFile;
@@ -77,7 +78,7 @@ final class SnapshotLoader {
         Manifest manifest = load.manifest();
         int count = Math.min(CHUNKS_AT_ONCE, manifest.chunkCount() - first);
         if (count == 0) {
-            Ledger ledger = load.assembler().finish(platform::parallel);
+            Ledger ledger = load.assembler().finish(Parallel.of(platform));
             loaded.accept(new Base(
                     ledger,
                     manifest.height(),

@@ -1,7 +1,5 @@
 package meridian.replica.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Batch;
@@ -25,10 +23,8 @@ import meridian.protocol.proof.TreeRoot;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.rules.Banks;
-import meridian.replica.ledger.rules.Table;
-import meridian.replica.ledger.tree.Rehash;
 
-/// One block's passage through the state, in four steps: [#apply], [#hash], [#seal] and [#prove].
+/// One block's passage through the state, in three steps: [#apply], [#seal] and [#prove].
 final class BlockExecution {
     /// The hashed results, which need only a commit to be proofs.
     record Sealed(ResultsSummary summary, Merkle batchTree, FeedResults feeds) {}
@@ -37,11 +33,17 @@ final class BlockExecution {
     private static final int BYTES_PER_PART = 64_000;
 
     private static final int MAX_PARTS = 32;
-    private static final int FEED_SHARES = 2;
+    /// Digesting their feed entries takes about 0.1 ms.
+    private static final int OPERATIONS_PER_OFFER = 1024;
 
     private final State state;
     private final Banks banks;
     private final Block block;
+    private final Parallel parallel;
+    private final FeedDigests digests;
+    private final FeedEntries entries;
+    /// Its steps have [#entries] and [#digests] to themselves, until [#seal].
+    private final Handoff feeds;
     /// A block's batches are judged by the roster before its acts.
     private final Roster roster;
 
@@ -51,43 +53,49 @@ final class BlockExecution {
     private Effects effects = Effects.NONE;
     private int nextIndex;
 
-    BlockExecution(State state, Block block) {
+    BlockExecution(State state, Block block, Parallel parallel, FeedDigests digests) {
         this.state = state;
         this.banks = state.banks();
         this.block = block;
+        this.parallel = parallel;
+        this.digests = digests;
         this.roster = state.membership().roster();
         this.leaves = new byte[block.batches().size() * Hash.BYTES];
+        int operations = block.batches().stream().mapToInt(Batch::count).sum();
+        this.entries = new FeedEntries(state.rules().beginBlock(operations), digests);
+        this.feeds = new Handoff(parallel);
     }
 
-    /// Changes the accounts and the chain heads.
-    void apply(Parallel parallel) {
+    /// Changes the accounts and the chain heads. Meanwhile another core may digest the feed entries so far.
+    void apply() {
         List<Batch> batches = block.batches();
+        long[][] hints = locate(batches);
+        digests.cover(banks.size());
+        for (int i = 0, offered = 0; i < hints.length; i++) {
+            applyOrSkip(batches.get(i), hints[i]);
+            if (nextIndex - offered >= OPERATIONS_PER_OFFER) {
+                feeds.offer();
+                offered = nextIndex;
+            }
+        }
+        effects = state.rules().endBlock(roster, block.header().timeMillis());
+    }
+
+    private long[][] locate(List<Batch> batches) {
         var hints = new long[batches.size()][];
         int parts = Math.min(batches.size(), Math.min(MAX_PARTS, block.sizeBytes() / BYTES_PER_PART + 1));
         (parts <= 1 ? Parallel.ONE_THREAD : parallel).run(parts, part -> {
             for (int i = part; i < hints.length; i += parts)
                 hints[i] = state.rules().locate(batches.get(i));
         });
-        for (int i = 0; i < hints.length; i++) applyOrSkip(batches.get(i), hints[i]);
-        effects = state.rules().endBlock(roster, block.header().timeMillis());
-    }
-
-    /// Digests the feed entries and, if asked, hashes the changed accounts. A large block's parts run on several cores.
-    void hash(Parallel parallel, FeedDigests digests, boolean withAccounts) {
-        digests.cover(banks.size());
-        Rehash rehash = withAccounts ? state.tree(Table.ACCOUNTS).beginRehash() : null;
-        int treeParts = rehash == null ? 0 : rehash.parts();
-        // Each share reads the whole block, so the feeds are divided only if they would be the longest part.
-        int shares = withAccounts || block.sizeBytes() < 2 * FEED_SHARES * BYTES_PER_PART ? 1 : FEED_SHARES;
-        (shares == 1 && treeParts <= 1 ? Parallel.ONE_THREAD : parallel).run(shares + treeParts, part -> {
-            if (part >= shares) requireNonNull(rehash).run(part - shares);
-            else FeedEntries.list(block.batches(), stored, effects, banks.size(), digests.share(part, shares));
-        });
-        if (rehash != null) rehash.finish();
+        return hints;
     }
 
     /// Extends the banks' feeds and hashes the results.
-    Sealed seal(FeedDigests digests) {
+    Sealed seal() {
+        feeds.finish();
+        digests.cover(banks.size());
+        entries.addEndOfBlock(effects, banks.size());
         var extended = new ArrayList<FeedResults.Extended>();
         var heads = new ArrayList<Hash>();
         for (int bank = 0; bank < banks.size(); bank++) {
@@ -123,6 +131,7 @@ final class BlockExecution {
         }
         Outcomes outcomes =
                 state.rules().apply(batch, hints, roster, block.header().timeMillis());
+        feeds.add(() -> entries.addBatch(batch, outcomes));
         Hash result =
                 note(batch, new BlockResults.OfBatch(Verdict.APPLIED, head.sequence(), bank.lastResult(), outcomes));
         // Read again, since the batch may have voted.

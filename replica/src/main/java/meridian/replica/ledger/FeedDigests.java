@@ -1,8 +1,7 @@
 package meridian.replica.ledger;
 
 import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.proof.FeedEntries;
@@ -10,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Digests each bank's feed entries, one block after another. An entry is shorter than what SHA-256 takes in one step,
 /// so entries gather in a buffer first.
-final class FeedDigests {
-    private static final int BUFFER_BYTES = 1024;
+final class FeedDigests implements FeedEntries.Sink {
+    private static final int BUFFER_BYTES = 2048;
 
     private static final class OfBank {
         final MessageDigest digest = Sha256.newDigest();
@@ -25,37 +24,27 @@ final class FeedDigests {
         }
     }
 
-    private final List<OfBank> banks = new ArrayList<>();
+    private OfBank[] banks = new OfBank[0];
 
     void cover(int count) {
-        while (banks.size() < count) banks.add(new OfBank());
+        int covered = banks.length;
+        if (covered < count) banks = Arrays.copyOf(banks, count);
+        for (int bank = covered; bank < count; bank++) banks[bank] = new OfBank();
     }
 
-    /// Takes the entries of some banks. Different shares may be filled on several threads at once.
-    ///
-    /// @param shares a power of two
-    FeedEntries.Sink share(int share, int shares) {
-        return new FeedEntries.Sink() {
-            @Override
-            public boolean wants(int bank) {
-                return (bank & (shares - 1)) == share;
-            }
-
-            @Override
-            public void entry(int bank, byte[] bytes, int length) {
-                OfBank feed = banks.get(bank);
-                if (feed.buffered + length > BUFFER_BYTES) feed.drain();
-                System.arraycopy(bytes, 0, feed.buffer, feed.buffered, length);
-                feed.buffered += length;
-            }
-        };
+    @Override
+    public void entry(int bank, byte[] bytes, int length) {
+        OfBank feed = banks[bank];
+        if (feed.buffered + length > BUFFER_BYTES) feed.drain();
+        System.arraycopy(bytes, 0, feed.buffer, feed.buffered, length);
+        feed.buffered += length;
     }
 
     /// The digest of the bank's entries since the last call, or null if there were none.
     @Nullable
     Hash take(int bank) {
-        if (banks.get(bank).buffered == 0) return null;
-        banks.get(bank).drain();
-        return Hash.at(banks.get(bank).digest.digest(), 0);
+        if (banks[bank].buffered == 0) return null;
+        banks[bank].drain();
+        return Hash.at(banks[bank].digest.digest(), 0);
     }
 }

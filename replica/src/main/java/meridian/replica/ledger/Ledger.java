@@ -163,13 +163,13 @@ public final class Ledger {
         }
         // First, because it throws if this build does not know the rules, and nothing may have changed by then.
         MembershipState next = membership().apply(block.header());
-        var execution = new BlockExecution(state, block);
-        execution.apply(parallel);
+        var execution = new BlockExecution(state, block, parallel, feedDigests);
+        execution.apply();
         state.adopt(next);
 
         isRooted = RootSchedule.isRooted(block, commit.timeMillis());
-        execution.hash(parallel, feedDigests, isRooted && knownStateRoot == null);
-        BlockExecution.Sealed sealed = execution.seal(feedDigests);
+        if (isRooted && knownStateRoot == null) hashAccounts(state, parallel);
+        BlockExecution.Sealed sealed = execution.seal();
         summary = knownStateRoot == null ? state.summarize(isRooted) : null;
 
         Committee committee = next.roster().committee();
@@ -189,7 +189,7 @@ public final class Ledger {
 
     private static void hashAccounts(State state, Parallel parallel) {
         Rehash rehash = state.tree(Table.ACCOUNTS).beginRehash();
-        parallel.run(rehash.parts(), rehash::run);
+        (rehash.parts() == 1 ? Parallel.ONE_THREAD : parallel).run(rehash.parts(), rehash::run);
         rehash.finish();
     }
 }

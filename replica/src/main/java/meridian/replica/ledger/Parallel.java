@@ -1,8 +1,10 @@
 package meridian.replica.ledger;
 
+import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import meridian.replica.port.Platform;
 
-/// The one thing that the ledger needs of its platform; pass `platform::parallel`.
+/// The other cores, which are all that the ledger needs of its platform. They change no result.
 @FunctionalInterface
 public interface Parallel {
     Parallel ONE_THREAD = (parts, part) -> {
@@ -11,4 +13,28 @@ public interface Parallel {
 
     /// Runs `part` for each number from 0 to `parts - 1`, perhaps on several cores, and returns when all are done.
     void run(int parts, IntConsumer part);
+
+    /// Perhaps runs a task on another core, soon. The caller must do the same work itself if it needs it done.
+    default void offer(Runnable help) {}
+
+    /// The same cores, and a thread for what is [offered][#offer].
+    default Parallel helpedBy(Executor helper) {
+        Parallel cores = this;
+        return new Parallel() {
+            @Override
+            public void run(int parts, IntConsumer part) {
+                cores.run(parts, part);
+            }
+
+            @Override
+            public void offer(Runnable help) {
+                helper.execute(help);
+            }
+        };
+    }
+
+    static Parallel of(Platform platform) {
+        Parallel cores = platform::parallel;
+        return cores.helpedBy(help -> platform.loop("feeds").post(help));
+    }
 }

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
@@ -20,6 +21,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.Snapshot;
 import meridian.replica.ledger.StateAssembler;
 import meridian.testkit.load.traffic.Shape;
@@ -35,6 +37,9 @@ public final class LedgerBench implements Subcommand {
     private static final int MAX_BLOCK = Limits.BLOCK_BYTES / Operations.TRANSFER_BYTES;
     private static final int MAX_BLOCKS = 6_000;
     private static final int OPENING_BLOCKS = 1_200;
+    private static final Parallel CORES = ((Parallel) SharedWork::run)
+            .helpedBy(Executors.newSingleThreadExecutor(
+                    Thread.ofPlatform().name("feeds").daemon().factory()));
 
     @Option(names = "--accounts", description = "Default: ${DEFAULT-VALUE}.")
     int accounts = 15_000_000;
@@ -82,7 +87,7 @@ public final class LedgerBench implements Subcommand {
     private static Workbench open(OpeningBalances balances) {
         long heapBefore = heapBytes();
         long start = System.nanoTime();
-        var bench = new Workbench(1, BenchBlocks.BANKS, balances, Parameters.defaults(), SharedWork::run);
+        var bench = new Workbench(1, BenchBlocks.BANKS, balances, Parameters.defaults(), CORES);
         report("open from the genesis: %.2f s", (System.nanoTime() - start) / 1e9);
         report("memory: %.0f MB", (heapBytes() - heapBefore) / 1e6);
         return bench;
@@ -134,7 +139,7 @@ public final class LedgerBench implements Subcommand {
         var manifest = snapshot.manifest();
         var assembler = new StateAssembler(manifest);
         SharedWork.run(manifest.chunkCount(), chunk -> assembler.accept(chunk, snapshot.takeChunk(chunk)));
-        assembler.finish(SharedWork::run);
+        assembler.finish(CORES);
         report("read, check and load the snapshot: %.2f s", (System.nanoTime() - start) / 1e9);
     }
 

@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -159,11 +160,8 @@ class ExecutionTest {
     void theNumberOfThreadsChangesNoCommit() {
         var balances = OpeningBalances.generated(7, 700_000, 1000);
         var one = new Workbench(2, 7, balances, Parameters.defaults(), Parallel.ONE_THREAD);
-        Ledger many = Ledger.open(
-                one.genesis(),
-                Workbench.SCHEME,
-                balances,
-                (parts, part) -> IntStream.range(0, parts).parallel().forEach(part));
+        Parallel cores = (parts, part) -> IntStream.range(0, parts).parallel().forEach(part);
+        Ledger many = Ledger.open(one.genesis(), Workbench.SCHEME, balances, cores.helpedBy(ForkJoinPool.commonPool()));
         many.execute(one.openings().block());
         var random = new SplittableRandom(2);
         for (int size : new int[] {1, 40, 300, 3000, 3000, 3000, 3000}) {

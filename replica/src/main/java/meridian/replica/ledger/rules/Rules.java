@@ -18,7 +18,7 @@ import meridian.replica.ledger.tree.RecordTree;
 
 /// Applies operations to the state's trees. It reads nothing but them and its arguments.
 public final class Rules {
-    private static final int PREFETCHED_OPERATIONS = 32;
+    private static final int PREFETCHED_OPERATIONS = 128;
 
     private final Postings postings = new Postings();
     private final Banks banks;
@@ -56,6 +56,13 @@ public final class Rules {
         }
         balances.locate(keys);
         return keys;
+    }
+
+    /// Starts a block of at most so many operations.
+    ///
+    /// @return where [Effects#balances] will gather. Those of a batch are final once it has been applied
+    public byte[] beginBlock(int operations) {
+        return postings.begin(operations);
     }
 
     /// Applies a batch that is at the head of its bank's chain.

@@ -35,9 +35,11 @@ final class Pages {
     void prefetch(int[] indexes, int from, int to, int span) {
         int sum = 0;
         int last = span * recordBytes - 1;
-        for (int step = 0; step < last + CACHE_LINE_BYTES; step += CACHE_LINE_BYTES) {
-            int at = Math.min(step, last);
-            for (int i = from; i < to; i++) sum += page(indexes[i] * span)[offset(indexes[i] * span) + at];
+        for (int i = from; i < to; i++) {
+            byte[] page = page(indexes[i] * span);
+            int first = offset(indexes[i] * span);
+            for (int step = 0; step < last; step += CACHE_LINE_BYTES) sum += page[first + step];
+            sum += page[first + last];
         }
         keep(sum);
     }

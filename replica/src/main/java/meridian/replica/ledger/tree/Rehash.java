@@ -7,7 +7,7 @@ public final class Rehash {
     /// A part is then about 0.3 ms of work. Less would not pay for waking a thread, and for the cache that it lacks.
     private static final int MIN_RECORDS_PER_PART = 512;
 
-    private static final int MAX_PARTS = 32;
+    private static final int MAX_PARTS = 256;
     /// The levels that [#finish] hashes alone: at most 85 nodes.
     private static final int TOP_LEVELS = 4;
 
