@@ -19,6 +19,10 @@ transfer was not tried.
 **Keep holds and funding on accounts of their own.** The export lists only transfers and cancels, so a posted hold would
 break the replay. Scripts on fresh accounts know each right answer instead.
 
+**One digest for every list of a bank's entries.** A CSV statement, a camt.053 and a page of the feed each claim to hold
+all of a bank's transfers at a range of heights. Each is recorded as a sum of hashes over position, id, both accounts,
+change and balance, and the replay adds up the same. A sum ignores order, so a page's order is checked as it is read.
+
 **Let the cluster recover between episodes.** Freely overlapping faults would soon wipe more than f members, where
 nothing is promised. The price is that overlaps occur only as an episode plans them.
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
@@ -50,10 +51,11 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
                 if (accounts.countOf(bank) == 0) throw new CommandFailure("every bank needs an account");
             }
             try (var recorder = new Recorder(folder)) {
-                Header header = header(spellings);
+                Header header = header(spellings, openingHeight);
                 folder.write(header);
                 drive(http, new Plan(header, accounts), recorder, rate, length);
                 exports.saveClosing(openingHeight, nodesCompared, recorder);
+                if (!episodes.isEmpty()) searchLogs(header.banks(), recorder);
             }
         }
     }
@@ -96,12 +98,24 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
         }
     }
 
-    private Header header(Spellings spellings) {
+    private void searchLogs(List<String> banks, Recorder recorder) throws IOException {
+        var secrets = new Secrets(Stream.concat(
+                        cluster.processes().stream().map(cluster::folderOf),
+                        banks.stream().map(bank -> cluster.dir().resolve(Cluster.BANKS, bank)))
+                .toList());
+        for (Entry process : cluster.processes()) {
+            String shown = "" + secrets.shownIn(cluster.logOf(process));
+            recorder.expect(Promise.SECRETS_KEPT, "the secrets in the log of " + process, "[]", shown);
+        }
+    }
+
+    private Header header(Spellings spellings, long openingHeight) {
         return new Header(
                 Header.VERSION,
                 seed,
                 new SecureRandom().nextLong(),
                 System.currentTimeMillis(),
+                openingHeight,
                 !episodes.isEmpty(),
                 spellings.banks(),
                 spellings.banks().stream()

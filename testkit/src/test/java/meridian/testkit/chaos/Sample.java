@@ -1,7 +1,7 @@
 package meridian.testkit.chaos;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static meridian.testkit.chaos.history.Event.Statement.digestOf;
+import static meridian.testkit.chaos.history.Event.digestOf;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -65,7 +65,7 @@ final class Sample {
     }
 
     private static Header header(boolean injectsFaults) {
-        return new Header(Header.VERSION, 1, 77, 0, injectsFaults, List.of("B01"), List.of("gateway-1"), "EUR", 2);
+        return new Header(Header.VERSION, 1, 77, 0, 0, injectsFaults, List.of("B01"), List.of("gateway-1"), "EUR", 2);
     }
 
     /// Makes it the record of a run that was not told of its outage.
@@ -107,17 +107,36 @@ final class Sample {
         events.add(new Event.BalanceRead(second * SECOND + 1, second * SECOND, 0, 0, height, ACCOUNTS[0], balance));
     }
 
-    /// A statement of these heights that lists these rows, each alone in its block.
+    /// A statement of these heights that lists these rows.
     void statement(long firstHeight, long lastHeight, List<Row> listed) {
+        events.add(new Event.Statement(26 * SECOND, 0, "csv", firstHeight, lastHeight, digest(listed)));
+    }
+
+    /// A page of the feed, read at the end, that lists these rows.
+    void feedPage(long firstHeight, long lastHeight, long asOf, List<Row> listed) {
+        events.add(new Event.FeedPage(27 * SECOND, 27 * SECOND, 0, firstHeight, lastHeight, asOf, digest(listed)));
+    }
+
+    boolean movesMoney(Row row) {
+        Plan.Transfer paid = plan.transfer(0, row.serial());
+        return paid.from() != paid.to();
+    }
+
+    /// Each row must be alone in its block.
+    private long digest(List<Row> listed) {
         long digest = 0;
         for (Row row : listed) {
             Plan.Transfer paid = plan.transfer(0, row.serial());
-            if (paid.from() == paid.to()) continue;
-            Map<Long, Long> after = balancesAt(row.height());
-            digest += digestOf(paid.id(), paid.from(), -paid.minorUnits(), after.getOrDefault(paid.from(), 0L))
-                    + digestOf(paid.id(), paid.to(), paid.minorUnits(), after.getOrDefault(paid.to(), 0L));
+            if (!movesMoney(row)) continue;
+            digest += digest(row, paid.from(), paid.to(), -paid.minorUnits())
+                    + digest(row, paid.to(), paid.from(), paid.minorUnits());
         }
-        events.add(new Event.Statement(26 * SECOND, 0, firstHeight, lastHeight, digest));
+        return digest;
+    }
+
+    private long digest(Row row, long account, long other, long change) {
+        long balance = balancesAt(row.height()).getOrDefault(account, 0L);
+        return digestOf(row.height(), row.index(), plan.id(0, row.serial()), account, other, change, balance);
     }
 
     void forget(int second) {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,8 @@ import meridian.testkit.chaos.history.Span;
 import meridian.testkit.chaos.history.Status;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Each test doctors a sound record in one way, and expects exactly the promise that this breaks.
 class VerdictTest {
@@ -40,6 +43,8 @@ class VerdictTest {
         run.write(25, Call.REPEAT, new Span(0, 3, Status.APPLIED, "", 10, 0, true));
         run.write(25, Call.ALTER, Span.open(1, 1, Status.CONFLICT));
         run.statement(11, 30, run.rows.subList(3, 5));
+        run.feedPage(11, 30, 30, run.rows.subList(3, 5));
+        run.feedPage(31, 30, 30, List.of());
         assertBreaks();
     }
 
@@ -300,12 +305,34 @@ class VerdictTest {
         assertBreaks(Promise.STATEMENTS_WHOLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lacks", "repeats", "moves"})
+    void aFeedThatLacksRepeatsOrMovesAnEntryIsFound(String flaw) throws IOException {
+        Row payment = run.rows.subList(3, 5).stream()
+                .filter(run::movesMoney)
+                .findFirst()
+                .orElseThrow();
+        var listed = new ArrayList<>(run.rows.subList(3, 5));
+        if (!flaw.equals("repeats")) listed.remove(payment);
+        if (flaw.equals("repeats")) listed.add(payment);
+        if (flaw.equals("moves")) listed.add(new Row(payment.height(), 1, payment.serial(), payment.status()));
+        run.feedPage(11, 30, 30, listed);
+        assertBreaks(Promise.FEED_WHOLE);
+    }
+
+    @Test
+    void aFeedThatGoesBackIsFound() throws IOException {
+        run.feedPage(11, 29, 29, run.rows.subList(3, 4));
+        assertBreaks(Promise.READS_ADVANCE);
+    }
+
     @Test
     void anAnswerOtherThanTheKnownOneIsFound() throws IOException {
         run.events.add(new Event.Expectation(SECOND, Promise.RULES_KEPT, "post_hold", "unknown_hold", "applied"));
         run.events.add(new Event.Expectation(SECOND, Promise.RECOVERS, "core-2", "running", "ended"));
         run.events.add(new Event.Expectation(SECOND, Promise.GOVERNED, "enact", "1", "0"));
-        assertBreaks(Promise.RULES_KEPT, Promise.GOVERNED, Promise.RECOVERS);
+        run.events.add(new Event.Expectation(SECOND, Promise.SECRETS_KEPT, "core-2", "[]", "[token]"));
+        assertBreaks(Promise.RULES_KEPT, Promise.GOVERNED, Promise.SECRETS_KEPT, Promise.RECOVERS);
     }
 
     private void assertBreaks(Promise... promises) throws IOException {

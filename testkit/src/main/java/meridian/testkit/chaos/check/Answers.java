@@ -53,6 +53,7 @@ final class Answers {
             case Event.Lookup lookup -> check(lookup);
             case Event.BalanceRead read ->
                 checkHeight(read, read.bank(), read.sentMicros(), read.minHeight(), read.height());
+            case Event.FeedPage page -> checkHeight(page, page.bank(), page.sentMicros(), 0, page.asOf());
             case Event.Expectation(long at, var promise, String what, String expected, String actual) ->
                 findings.require(
                         promise,

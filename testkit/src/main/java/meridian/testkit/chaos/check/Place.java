@@ -24,6 +24,10 @@ final class Place {
         return position(place) >>> INDEX_BITS;
     }
 
+    static int index(long place) {
+        return (int) (position(place) & ((1 << INDEX_BITS) - 1));
+    }
+
     static Status status(long place) {
         return STATUSES[(int) (place & ((1 << STATUS_BITS) - 1))];
     }
@@ -35,6 +39,6 @@ final class Place {
 
     static String describe(long place) {
         if (place == NONE) return "absent";
-        return status(place) + " at " + height(place) + "/" + (position(place) & ((1 << INDEX_BITS) - 1));
+        return status(place) + " at " + height(place) + "/" + index(place);
     }
 }

@@ -32,7 +32,7 @@ final class Replay {
     private final Plan plan;
     private final Spellings spellings;
     private final Sent sent;
-    private final Statements statements;
+    private final Listings listings;
     private final Findings findings;
     private final long[] balances;
     private final long[][] places;
@@ -40,8 +40,8 @@ final class Replay {
     private long lastPlace = Place.NONE;
     private long rows;
 
-    Replay(Plan plan, Spellings spellings, Balances opening, Sent sent, Statements statements, Findings findings) {
-        this.statements = statements;
+    Replay(Plan plan, Spellings spellings, Balances opening, Sent sent, Listings listings, Findings findings) {
+        this.listings = listings;
         this.plan = plan;
         this.spellings = spellings;
         this.sent = sent;
@@ -127,7 +127,6 @@ final class Replay {
 
     private void move(Row row) {
         Plan.Transfer transfer = row.transfer();
-        long height = Place.height(row.place());
         int payer = row.payer();
         int payee = row.payee();
         if (payer >= 0) {
@@ -137,9 +136,10 @@ final class Replay {
         }
         if (payee >= 0) balances[payee] += transfer.minorUnits();
         if (payer == payee) return;
-        if (payer >= 0)
-            statements.enter(height, transfer.id(), transfer.from(), -transfer.minorUnits(), balances[payer]);
-        if (payee >= 0) statements.enter(height, transfer.id(), transfer.to(), transfer.minorUnits(), balances[payee]);
+        long amount = transfer.minorUnits();
+        UUID id = transfer.id();
+        if (payer >= 0) listings.enter(row.place(), id, transfer.from(), transfer.to(), -amount, balances[payer]);
+        if (payee >= 0) listings.enter(row.place(), id, transfer.to(), transfer.from(), amount, balances[payee]);
     }
 
     private void checkReadsBelow(long height) {

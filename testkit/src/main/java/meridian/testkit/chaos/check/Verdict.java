@@ -25,22 +25,22 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         List<OutsideFault> listed = folder.outsideFaults();
         var outside = new OutsideFaults(header, listed);
         var service = new Service(header, header.injectsFaults() || !listed.isEmpty(), sent, findings);
-        var statements = new Statements(header.banks().size());
+        var listings = new Listings(header.banks().size());
         var nodes = new Nodes(findings);
         folder.readEvents(event -> {
             sent.accept(event);
             service.learn(event);
-            statements.learn(event);
+            listings.learn(event);
             nodes.accept(event);
             outside.learn(event);
         });
         nodes.finish();
         outside.consequences().forEach(service::learn);
 
-        var ledger = new Replay(plan, spellings, opening, sent, statements, findings);
+        var ledger = new Replay(plan, spellings, opening, sent, listings, findings);
         folder.readRows(RecordFolder.TRANSFERS, ledger::parse, ledger::accept);
         ledger.finish(folder.balances(RecordFolder.CLOSING, spellings));
-        statements.check(findings);
+        listings.check(findings);
 
         var answers = new Answers(plan, sent, ledger, findings);
         folder.readEvents(event -> {

@@ -33,15 +33,30 @@ public sealed interface Event {
             long atMicros, long sentMicros, int bank, long minHeight, long height, long account, long minorUnits)
             implements Event {}
 
-    /// A bank's statement of one day, as the sum of its entries' digests. Payments to oneself are left out.
-    record Statement(long atMicros, int bank, long firstHeight, long lastHeight, long digest) implements Event {
-        public static long digestOf(UUID id, long account, long change, long balance) {
-            long digest = id.getMostSignificantBits();
-            for (long field : new long[] {id.getLeastSignificantBits(), account, change, balance}) {
-                digest = new SplittableRandom(digest ^ field).nextLong();
-            }
-            return digest;
+    /// A bank's debits and credits at these heights, as the sum of their [#digestOf]. Payments to oneself are left out.
+    sealed interface Listing extends Event {
+        int bank();
+
+        long firstHeight();
+
+        long lastHeight();
+
+        long digest();
+    }
+
+    /// One day, as `csv` or `camt.053`.
+    record Statement(long atMicros, int bank, String format, long firstHeight, long lastHeight, long digest)
+            implements Listing {}
+
+    record FeedPage(long atMicros, long sentMicros, int bank, long firstHeight, long lastHeight, long asOf, long digest)
+            implements Listing {}
+
+    static long digestOf(long height, int index, UUID id, long account, long other, long change, long balance) {
+        long digest = id.getMostSignificantBits();
+        for (long field : new long[] {id.getLeastSignificantBits(), height, index, account, other, change, balance}) {
+            digest = new SplittableRandom(digest ^ field).nextLong();
         }
+        return digest;
     }
 
     /// Something whose right answer was known beforehand.

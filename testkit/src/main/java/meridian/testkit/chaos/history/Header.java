@@ -5,6 +5,7 @@ import java.util.List;
 /// What is needed to read a record.
 ///
 /// @param tag the upper half of this run's transfer ids
+/// @param openingHeight that of the opening balances
 /// @param injectsFaults whether the events tell of every fault
 /// @param gateways the name of each bank's gateway process
 public record Header(
@@ -12,10 +13,11 @@ public record Header(
         long seed,
         long tag,
         long startEpochMillis,
+        long openingHeight,
         boolean injectsFaults,
         List<String> banks,
         List<String> gateways,
         String currency,
         int decimals) {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 }

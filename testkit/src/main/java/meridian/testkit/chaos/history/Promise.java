@@ -16,7 +16,9 @@ public enum Promise {
     HONEST_NOT_ACCUSED("No honest node is accused"),
     RULES_KEPT("Accounts, holds, linked transfers and funding keep their rules"),
     STATEMENTS_WHOLE("Statements are whole, and net positions sum to zero"),
+    FEED_WHOLE("A feed has every entry, once and in order"),
     GOVERNED("Takeovers, new keys and proposals take effect by their rules"),
+    SECRETS_KEPT("No key or token is logged"),
     RECOVERS("No process stops by itself, and each catches up");
 
     private final String words;

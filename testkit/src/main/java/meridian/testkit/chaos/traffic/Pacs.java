@@ -1,8 +1,8 @@
 package meridian.testkit.chaos.traffic;
 
+import static meridian.testkit.chaos.traffic.Elements.text;
+
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import meridian.cli.csv.Spellings;
 import meridian.protocol.operation.Amount;
 import meridian.testkit.chaos.history.Plan;
@@ -11,9 +11,6 @@ import meridian.testkit.chaos.history.Status;
 
 /// Writes planned transfers as pacs.008, and picks their outcomes out of the pacs.002.
 final class Pacs {
-    private static final Pattern TRANSACTION = Pattern.compile("<TxInfAndSts>.*?</TxInfAndSts>", Pattern.DOTALL);
-    private static final Pattern FIELD = Pattern.compile("<(\\w+)>([^<]*)</");
-
     private Pacs() {}
 
     static String message(Plan plan, List<Plan.Transfer> transfers) {
@@ -32,17 +29,13 @@ final class Pacs {
     }
 
     static List<String> transactionsIn(String report) {
-        return TRANSACTION
-                .matcher(report)
-                .results()
-                .map(result -> result.group())
-                .toList();
+        return Elements.all(report, "TxInfAndSts");
     }
 
     /// `PDNG` stands for a refusal too, so it tells no more than a broken connection.
     static Span outcome(String transaction, String id, int serial) {
-        if (!field(transaction, "StsId").equals(id.replace("-", ""))) return Span.open(serial, 1, Status.INVALID);
-        Status status = switch (field(transaction, "TxSts") + field(transaction, "Cd")) {
+        if (!text(transaction, "StsId").equals(id.replace("-", ""))) return Span.open(serial, 1, Status.INVALID);
+        Status status = switch (text(transaction, "TxSts") + text(transaction, "Cd")) {
             case "ACSC" -> Status.APPLIED;
             case "RJCTAM04" -> Status.DECLINED;
             case "RJCTDS02" -> Status.CANCELLED;
@@ -50,15 +43,8 @@ final class Pacs {
             case String other -> other.startsWith("PDNG") ? Status.FAILED : Status.INVALID;
         };
         if (!status.isCertified()) return Span.open(serial, 1, status);
-        String[] place = field(transaction, "ClrSysRef").split("/", -1);
+        String[] place = text(transaction, "ClrSysRef").split("/", -1);
         return new Span(serial, 1, status, "", Long.parseLong(place[0]), Integer.parseInt(place[1]), false);
-    }
-
-    private static String field(String transaction, String name) {
-        for (Matcher field = FIELD.matcher(transaction); field.find(); ) {
-            if (field.group(1).equals(name)) return field.group(2);
-        }
-        return "";
     }
 
     private static String party(String role, String account) {

@@ -36,8 +36,13 @@ public final class Traffic {
         var dice = new SplittableRandom(plan.header().seed());
         for (Teller teller : tellers) new Bank(teller, crew).start(Math.ceilDiv(rate, tellers.size()), dice.split());
 
-        // Outside faults go with rates at which reading whole days back would be a load test of its own.
-        if (plan.header().injectsFaults()) crew.repeat(DAY, new Bookkeeper(tellers)::closeDay);
+        // Outside faults go with rates at which reading everything back would be a load test of its own.
+        boolean readsBack = plan.header().injectsFaults();
+        if (readsBack) crew.repeat(DAY, new Bookkeeper(tellers)::closeDay);
+        for (Teller teller : tellers) {
+            SplittableRandom own = dice.split();
+            crew.start(() -> new FeedReader(teller, plan.header().openingHeight() + 1).read(crew, readsBack, own));
+        }
 
         // Accounts and references can be used only once, so these must differ between runs with one seed.
         var fresh = new SplittableRandom(plan.header().tag());
