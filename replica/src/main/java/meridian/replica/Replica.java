@@ -186,6 +186,11 @@ public final class Replica implements Part {
         }
 
         @Override
+        public void signedEarlier(Commit commit) {
+            catchup.requireInChain(commit);
+        }
+
+        @Override
         public boolean wouldAccept(Bytes act) {
             return membership.wouldAccept(act);
         }

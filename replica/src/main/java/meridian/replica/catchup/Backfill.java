@@ -1,13 +1,16 @@
 package meridian.replica.catchup;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.NoBlocks;
 import meridian.protocol.message.FollowMessage.WantBlocks;
 import meridian.protocol.port.Loop;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.Divergence;
 import meridian.replica.storage.BlockStore;
@@ -36,6 +39,9 @@ final class Backfill {
     private int pageHeights = PAGE_HEIGHTS;
     private int failures;
 
+    /// This node's own COMMITs on blocks that the log lacks: at most one for each state transfer. On the storage loop.
+    private final Set<Commit> signed = new LinkedHashSet<>();
+
     /// @param lowestWanted the height below which this node needs no blocks
     Backfill(Context context, Loop loop, LongSupplier lowestWanted) {
         this.context = context;
@@ -55,6 +61,24 @@ final class Backfill {
             next = Math.max(next, held.last() + 1);
         }
         return gaps;
+    }
+
+    /// A COMMIT that never got a certificate leaves no stored block for the skipped ones to join. Any thread.
+    void requireInChain(Commit own) {
+        store.loop().post(() -> {
+            signed.add(own);
+            checkSigned();
+        });
+    }
+
+    private void checkSigned() {
+        signed.removeIf(own -> {
+            StoredBlock held = store.block(own.height()).orElse(null);
+            if (held == null) return own.height() < lowestWanted.getAsLong();
+            if (held.commit().epoch() == own.epoch() && !held.commit().equals(own))
+                context.follower().diverge(new Divergence(own.height(), held.certificate(), own));
+            return true;
+        });
     }
 
     void tick() {
@@ -79,6 +103,7 @@ final class Backfill {
                     return;
                 }
                 store.backfill(blocks);
+                checkSigned();
                 loop.after(Pacer.nanosFor(bytes, context.settings().backfillBytesPerSecond()), this::resume);
             });
         } catch (MalformedException e) {

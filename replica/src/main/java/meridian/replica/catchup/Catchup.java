@@ -106,6 +106,11 @@ public final class Catchup implements Part {
         if (height > follower.status().certifiedHeight()) inbox.post(loop, peer, () -> sources.probe(peer));
     }
 
+    /// Raises the alarm if the block of this height, now or once it has been filled in, has another result.
+    public void requireInChain(Commit signed) {
+        backfill.requireInChain(signed);
+    }
+
     /// Whether this node has reason to believe that it is up to date: it knows of no certificate far ahead, and
     /// either its last block is recent or f+1 members have lately shown it theirs. So an old copy of a disk, or a
     /// node that is cut off, answers nothing, and a wrong clock or a stalled ledger does not stop the others.

@@ -17,6 +17,9 @@ public interface Execution {
     /// A peer claims, without proof, to know a later epoch with this height.
     void behind(Peer.Node peer, long height);
 
+    /// This node's last COMMIT, if its state has got past that height without executing it in this life.
+    void signedEarlier(Commit commit);
+
     /// Whether execution would now enact it. This checks signatures, so it takes a while.
     boolean wouldAccept(Bytes act);
 }

@@ -135,6 +135,7 @@ public final class Ordering implements Part {
     public void restored(Standing next) {
         loop.post(() -> {
             follow(next);
+            showLastCommit();
             if (term != null && term.seat().epoch() == next.roster().committee().epoch())
                 term.consensus().restored(next.asRoot());
             reconsiderSeat();
@@ -263,7 +264,15 @@ public final class Ordering implements Part {
         if (guard != null) takeSeat(guard, committee, standing);
     }
 
+    /// Must come before the key signs anything newer, since its record keeps only the last.
+    private void showLastCommit() {
+        SigningGuard guard = fence.guard();
+        Commit last = guard == null ? null : guard.lastCommit();
+        if (last != null && standing != null && last.height() <= standing.height()) execution.signedEarlier(last);
+    }
+
     private void takeSeat(SigningGuard guard, Committee committee, Standing from) {
+        showLastCommit();
         int index = committee.seatOf(self);
         // Once the epoch has a certified block, no view can start from the block before it.
         Hash blockBefore =

@@ -179,6 +179,10 @@ public final class SigningGuard {
                         && !decided.block().equals(commit.block()));
     }
 
+    public @Nullable Commit lastCommit() {
+        return marks.committed();
+    }
+
     public @Nullable Decision decided() {
         return marks.decided();
     }

@@ -24,10 +24,12 @@ import meridian.protocol.message.FollowMessage.WantChunk;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.replica.follower.Follower;
+import meridian.replica.port.Disk;
 import meridian.testkit.adversary.Trickler;
 import meridian.testkit.adversary.WrongData;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.network.Envelope;
 import meridian.testkit.simulation.network.Interference;
 import org.junit.jupiter.api.Test;
@@ -227,6 +229,33 @@ class StateTransferTest {
         SimNode misled = emptied(consortium, "standby-3");
         misled.distrust();
         misled.restore(branch.node("standby-3").disk().copy());
+        Interference noBlocks = withholdBlocks(consortium, misled);
+        misled.start();
+        consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
+        noBlocks.end();
+
+        consortium.await(
+                "the alarm", () -> misled.replica().accountability().report().alarm() != null);
+        assertFalse(misled.replica().catchup().isCurrent());
+    }
+
+    /// Its record is all that it has of the other branch, as when its last COMMIT never got a certificate.
+    @Test
+    void aTransferPastAMembersLastCommitOnAnotherBranchRaisesTheAlarm() {
+        Consortium branch = plan(22).standbys(3).start();
+        branch.startTraffic(40);
+        advance(branch, 30);
+        Volume recordAlone = branch.node("core-3").disk().copy();
+        for (String name : List.of("blocks", "block-index", "snapshots")) {
+            Disk folder = recordAlone.disk().folder(name);
+            folder.list().forEach(folder::delete);
+            folder.sync();
+        }
+        Consortium consortium = busy(plan(22).standbys(3));
+        SimNode misled = emptied(consortium, "core-3");
+        misled.distrust();
+        misled.restore(recordAlone);
+        consortium.network().drop(sent -> sent.isTo(misled) && sent.carries(RestartAnswer.class));
         Interference noBlocks = withholdBlocks(consortium, misled);
         misled.start();
         consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
