@@ -247,7 +247,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private void readHead() {
         if (polling || tenure.state() == GatewayState.STOPPED) return;
         polling = true;
-        var _ = reads.head(0, pollDeadlineNanos()).whenComplete((head, _) -> {
+        // After an outage the members are back first.
+        var route = tenure.state() == GatewayState.OPENING ? Nodes.Route.MEMBERS : Nodes.Route.FOLLOWERS;
+        var _ = reads.head(0, route, pollDeadlineNanos()).whenComplete((head, _) -> {
             polling = false;
             // An opening waits for this, so after an outage there is no pause between attempts.
             if (head == null && tenure.state() == GatewayState.OPENING) loop.after(TICK, this::readHead);

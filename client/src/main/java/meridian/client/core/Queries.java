@@ -97,8 +97,19 @@ final class Queries {
     void declined(Peer.Node from, long id) {
         Open<?> query = open.get(id);
         if (query == null || !from.equals(query.asked)) return;
+        boolean isNews = !query.declined;
         query.declined = true;
-        if (query.attempts < EAGER_ATTEMPTS) attempt(query);
+        int attempts = query.attempts;
+        if (attempts < EAGER_ATTEMPTS) attempt(query);
+        else if (isNews && holdsUpAnOpening(query))
+            loop.after(environment.settings().hedgeAfter().dividedBy(2), () -> unanswered(id, attempts));
+    }
+
+    /// After an outage most nodes decline these while they load, and a gateway has only a few open.
+    private static boolean holdsUpAnOpening(Open<?> query) {
+        return query.question instanceof Question.Chain
+                ? query.route == Nodes.Route.ARCHIVES
+                : query.question instanceof Question.Head && query.route == Nodes.Route.MEMBERS;
     }
 
     void failAll(String cause) {

@@ -60,8 +60,12 @@ final class Reads {
 
     /// The bank's state, which is also compared with the gateway's own chain.
     CompletableFuture<Head> head(long minHeight, long deadlineNanos) {
+        return head(minHeight, Nodes.Route.FOLLOWERS, deadlineNanos);
+    }
+
+    CompletableFuture<Head> head(long minHeight, Nodes.Route route, long deadlineNanos) {
         long floor = floor(minHeight);
-        return queries.ask(new Question.Head(floor), Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
+        return queries.ask(new Question.Head(floor), route, deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Head(var proof)) || proof.bank() != bank) return null;
             if (anchor.commit().height() < floor || !proof.isIn(anchor.commit())) return null;
             tenure.chain().saw(proof.state(), anchor);
