@@ -12,6 +12,7 @@ import meridian.node.monitor.Monitor;
 import meridian.node.monitor.NodeMetrics;
 import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
@@ -22,6 +23,7 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
 import meridian.replica.consensus.OrderingSettings;
+import meridian.replica.follower.Follower;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
 import meridian.transport.http.HttpLimits;
@@ -34,6 +36,7 @@ import meridian.transport.network.TlsNetwork;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.Resources;
+import meridian.transport.process.Rush;
 import meridian.transport.process.SettingsFile;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +86,7 @@ public final class NodeProcess implements AutoCloseable {
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);
         replica.start();
+        Rush.giveWay(() -> isSpare(replica) ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST);
         network.start(ports.wrap(monitor.observing(replica)));
 
         // The ledger does not wait for what follows, which takes a cold JVM a good part of a second.
@@ -93,6 +97,15 @@ public final class NodeProcess implements AutoCloseable {
                 Level.INFO,
                 "listening on " + listenAddress() + ", with HTTP on "
                         + settings.http().listen());
+    }
+
+    /// Whether nobody waits for this node: the newest committee that it knows of has no seat for it, and it answers no
+    /// reads yet.
+    private boolean isSpare(Replica replica) {
+        Follower follower = replica.follower();
+        return follower.blocks().isOpen()
+                && follower.epochs().current().seatOf(settings.name()) == Committee.NO_SEAT
+                && !replica.catchup().isCurrent();
     }
 
     private ReplicaConfig config(Ports ports, Signer identity) {

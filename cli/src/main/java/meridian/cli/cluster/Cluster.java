@@ -171,6 +171,11 @@ public record Cluster(Path dir, ClusterFile file) {
         return folderOf(process).resolve("log");
     }
 
+    /// A process creates it once it takes calls.
+    Path listeningFileOf(Entry process) {
+        return folderOf(process).resolve("listening");
+    }
+
     public Path dataOf(Entry process) {
         return dir.resolve(process.data());
     }

@@ -32,6 +32,8 @@ final class JavaCommand {
         List<String> words = detached(Priority.niceness(cluster, process));
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
+        words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
+        if (isInstalled("setsid") && Priority.joinsTheRush(cluster, process)) words.addAll(JvmFlags.FOR_THE_RUSH);
         StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));
         words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));

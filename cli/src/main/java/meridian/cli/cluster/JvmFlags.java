@@ -10,9 +10,6 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     /// Balances, their index and the state tree.
     private static final long STATE_BYTES_PER_ACCOUNT = 30;
 
-    /// With this many cores for each process, a host is taken to exist for them, and they use its memory freely.
-    private static final int ROOMY_CORES_PER_PROCESS = 4;
-
     private static final int SMALL_CORES = 4;
 
     private static final long MAX_ROOMY_HEAP_MEBIBYTES = 4 * 1024;
@@ -25,13 +22,24 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static final String ZGC = "-XX:+UseZGC";
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
+    /// The optimising compiler waits for ten times its usual counts. Much of start-up passes the usual ones, which cost
+    /// each JVM two CPU-seconds and kept the compiler from the code that loads and replays the ledger.
+    static final List<String> FOR_THE_RUSH = List.of(
+            "-Dmeridian.rush=true",
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4MinInvocationThreshold=6000",
+            "-XX:Tier4CompileThreshold=150000",
+            "-XX:Tier4BackEdgeThreshold=400000");
+
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             // The shared-memory file for jstat is written during pauses, and can wait on a busy disk.
             "-XX:+PerfDisableSharedMem",
-            "-XX:+UseCompactObjectHeaders");
+            "-XX:+UseCompactObjectHeaders",
+            // Netty would set up the flight recorder at every start, for events about its buffers.
+            "-Dio.netty.jfr.enabled=false");
 
     List<String> list() {
         var flags = new ArrayList<>(COMMON);
@@ -61,7 +69,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     }
 
     private boolean isRoomy() {
-        return machine.cores() >= neighbours * ROOMY_CORES_PER_PROCESS;
+        return machine.isRoomyFor(neighbours);
     }
 
     /// Only the optimising compiler uses the processor's SHA instructions, and an audit is mostly hashing. So a watcher

@@ -37,6 +37,18 @@ final class Priority {
         return Math.clamp(node + steps, node, BACKGROUND);
     }
 
+    /// Whether the process sets its own niceness while it starts: see [meridian.transport.process.Rush].
+    static boolean joinsTheRush(Cluster cluster, Entry process) {
+        List<Entry> neighbours = cluster.processesOn(process.host());
+        Machine machine = Machine.current();
+        return !machine.isRoomyFor(neighbours.size())
+                && !machine.isStarvedBy(neighbours.size())
+                && niceness(cluster, process) == 0
+                && neighbours.stream()
+                        .map(Entry::kind)
+                        .anyMatch(kind -> kind == ProcessKind.CORE || kind == ProcessKind.STANDBY);
+    }
+
     static void yieldSession(Process background) throws InterruptedException {
         for (int i = 0; i < SESSION_TRIES && !applyToSession(BACKGROUND, background.pid()); i++) {
             Thread.sleep(SESSION_RETRY);
@@ -48,6 +60,7 @@ final class Priority {
     ///
     /// @return whether the session now has that niceness
     static boolean applyToSession(int niceness, long pid) {
+        if (niceness == 0) return true;
         Path group = Path.of("/proc", Long.toString(pid), "autogroup");
         try {
             String current = Files.readString(group).strip();

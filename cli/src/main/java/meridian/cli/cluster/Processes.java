@@ -33,6 +33,7 @@ public final class Processes {
 
     /// Starts a process that is not running, and returns at once.
     public Process start(Entry process) throws IOException {
+        Files.deleteIfExists(cluster.listeningFileOf(process));
         Process started = new ProcessBuilder(JavaCommand.of(cluster, process))
                 .directory(cluster.folderOf(process).toFile())
                 .redirectInput(new File("/dev/null"))

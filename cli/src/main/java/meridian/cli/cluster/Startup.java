@@ -1,7 +1,6 @@
 package meridian.cli.cluster;
 
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,10 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.protocol.json.Json;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
 public final class Startup {
@@ -49,7 +48,7 @@ public final class Startup {
 
     /// Returns once all are serving, whoever started them.
     public void awaitServing(List<Entry> wanted) throws IOException, InterruptedException {
-        await(wanted, true);
+        awaitHealthy(wanted);
     }
 
     private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
@@ -59,48 +58,53 @@ public final class Startup {
         for (Entry process : wanted) {
             if (processes.find(process).isEmpty()) started.put(process, processes.start(process));
         }
-        await(wanted, untilServing);
+        await(wanted, this::listening);
+        if (untilServing) awaitHealthy(wanted);
         if (cache.isPresent() && !isFirstStart) cache.get().makeInBackground();
     }
 
-    private void await(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
+    private void awaitHealthy(List<Entry> wanted) throws IOException, InterruptedException {
+        try (var http = new ClusterHttp(cluster)) {
+            await(wanted, waiting -> healthy(http, waiting));
+        }
+    }
+
+    /// Waits until `ready` has picked each of them.
+    private void await(List<Entry> wanted, UnaryOperator<List<Entry>> ready) throws IOException, InterruptedException {
         var progress = new Progress();
         var waiting = new ArrayList<>(wanted);
         long lastArrivalNanos = System.nanoTime();
-        try (var http = new ClusterHttp(cluster)) {
-            while (true) {
-                if (waiting.removeAll(ready(http, waiting, untilServing))) lastArrivalNanos = System.nanoTime();
-                requireAlive();
-                started.forEach(
-                        (process, child) -> Priority.applyToSession(Priority.niceness(cluster, process), child.pid()));
-                if (waiting.isEmpty()) return;
-                if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
-                progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");
-                Thread.sleep(POLL);
-            }
+        while (true) {
+            if (waiting.removeAll(ready.apply(waiting))) lastArrivalNanos = System.nanoTime();
+            requireAlive();
+            started.forEach(
+                    (process, child) -> Priority.applyToSession(Priority.niceness(cluster, process), child.pid()));
+            if (waiting.isEmpty()) return;
+            if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
+            progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");
+            Thread.sleep(POLL);
         }
     }
 
-    private static List<Entry> ready(ClusterHttp http, List<Entry> waiting, boolean untilServing) {
+    /// Asking over HTTP would cost this JVM and theirs two CPU-seconds, just when a restarting host is short of them.
+    private List<Entry> listening(List<Entry> waiting) {
+        return waiting.stream()
+                .filter(process -> Files.exists(cluster.listeningFileOf(process)))
+                .toList();
+    }
+
+    private static List<Entry> healthy(ClusterHttp http, List<Entry> waiting) {
         var probes = waiting.stream()
                 .map(process -> http.probe(process, "/health", PROBE_TIMEOUT))
                 .toList();
-        var ready = new ArrayList<Entry>();
+        var healthy = new ArrayList<Entry>();
         for (int i = 0; i < probes.size(); i++) {
-            Entry process = waiting.get(i);
-            probes.get(i)
+            if (probes.get(i)
                     .join()
-                    .filter(health -> health.statusCode() == 200 || (!untilServing && takesCalls(process, health)))
-                    .ifPresent(_ -> ready.add(process));
+                    .filter(answer -> answer.statusCode() == 200)
+                    .isPresent()) healthy.add(waiting.get(i));
         }
-        return ready;
-    }
-
-    /// A gateway listens while it is still opening its data, and turns callers away until that is done.
-    private static boolean takesCalls(Entry process, HttpResponse<byte[]> health) {
-        if (health.statusCode() != 503) return false;
-        return process.kind() != ProcessKind.GATEWAY
-                || !Json.text(Json.parse(health.body()), "error").equals("starting");
+        return healthy;
     }
 
     private void requireAlive() throws IOException {

@@ -1,6 +1,5 @@
 package meridian.protocol.crypto;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -25,7 +24,7 @@ public final class Ed25519 implements SignatureScheme {
     private static final byte[] PKCS8_PREFIX = HexFormat.of().parseHex("302e020100300506032b657004220420");
     private static final byte[] IDENTITY = Arrays.copyOf(new byte[] {1}, PublicKey.BYTES);
     private static final int MAX_CACHED_KEYS = 8192;
-    private static final Provider NATIVE = nativeProvider();
+    private static final Provider NATIVE = NativeCrypto.PROVIDER;
     private static final ThreadLocal<java.security.Signature> ENGINE = ThreadLocal.withInitial(Ed25519::newEngine);
 
     private final Map<PublicKey, Optional<java.security.PublicKey>> validated = new ConcurrentHashMap<>();
@@ -95,13 +94,6 @@ public final class Ed25519 implements SignatureScheme {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("native Ed25519 is not available on this platform", e);
         }
-    }
-
-    /// The provider is never installed as a default, because its SHA-256 is slower than the JDK's on short input.
-    private static Provider nativeProvider() {
-        // Without its own key type the provider converts the key again for every signature.
-        System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
-        return AmazonCorrettoCryptoProvider.INSTANCE;
     }
 
     private record NativeSigner(PublicKey key, PrivateKey secret) implements Signer {

@@ -27,6 +27,7 @@ public final class SnapshotFile implements AutoCloseable {
     private final Map<Integer, Long> offsets = new HashMap<>();
     private long end;
     private long syncedEnd;
+    private boolean isScanned = true;
 
     private SnapshotFile(Disk.File file, Manifest manifest, long end) {
         this.file = file;
@@ -41,20 +42,27 @@ public final class SnapshotFile implements AutoCloseable {
         return created;
     }
 
-    /// Finds the chunks that are there, up to any frame that is cut off. A later copy of a chunk overrides an
-    /// earlier.
+    /// Reads only the manifest.
     ///
-    /// @throws MalformedException if the manifest cannot be read
+    /// @throws MalformedException if it cannot be read
     static SnapshotFile open(Disk.File file) {
         ByteBuffer head = frameAt(file, 0);
         require(head != null && head.getInt(0) == MAGIC_AND_VERSION, "not a snapshot of a known version");
         byte[] manifest = contentAt(file, 0);
         var opened = new SnapshotFile(file, Reader.decode(manifest, Manifest::read), FRAME_BYTES + manifest.length);
-        for (ByteBuffer frame; (frame = frameAt(file, opened.end)) != null; ) {
-            opened.offsets.put(frame.getInt(0), opened.end);
-            opened.end += FRAME_BYTES + frame.getInt(4);
-        }
+        opened.isScanned = false;
         return opened;
+    }
+
+    /// Finds the chunks that are there, up to any frame that is cut off. A later copy of a chunk overrides an
+    /// earlier. This is a seek for each chunk, which a restart should not pay for a snapshot that it does not load.
+    private synchronized void scan() {
+        if (isScanned) return;
+        for (ByteBuffer frame; (frame = frameAt(file, end)) != null; ) {
+            offsets.put(frame.getInt(0), end);
+            end += FRAME_BYTES + frame.getInt(4);
+        }
+        isScanned = true;
     }
 
     public Manifest manifest() {
@@ -66,21 +74,25 @@ public final class SnapshotFile implements AutoCloseable {
     }
 
     public long sizeBytes() {
+        scan();
         return end;
     }
 
     /// A chunk's bytes, unchecked, if the file has it. Several threads may read at once, while nothing is added.
     public Optional<byte[]> chunk(int index) {
+        scan();
         return Optional.ofNullable(offsets.get(index)).map(offset -> contentAt(file, offset));
     }
 
     public void add(int index, byte[] chunk) {
+        scan();
         offsets.put(index, end);
         writeFrame(index, chunk);
         if (end - syncedEnd >= SYNC_BYTES) sync();
     }
 
     void sync() {
+        scan();
         file.truncate(end);
         file.sync();
         syncedEnd = end;

@@ -8,17 +8,17 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.ImmediateEventExecutor;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
-import meridian.transport.process.SecretFiles;
+import meridian.transport.io.Tls;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +61,15 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private static SslContext load(HttpSettings.Tls tls) {
-        var key = new ByteArrayInputStream(SecretFiles.read(tls.key()).getBytes(StandardCharsets.US_ASCII));
-        try (InputStream chain = Files.newInputStream(tls.certificate())) {
-            return SslContextBuilder.forServer(chain, key)
+        try {
+            List<X509Certificate> chain = PemFiles.chain(tls.certificate());
+            PrivateKey key =
+                    PemFiles.key(tls.key(), chain.getFirst().getPublicKey().getAlgorithm());
+            return SslContextBuilder.forServer(key, chain)
                     .protocols("TLSv1.3", "TLSv1.2")
+                    .keyStoreType(Tls.KEY_STORE_TYPE)
                     .build();
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new StartupException("bad_tls_files", "cannot load " + tls.certificate() + " and its key: " + e);
         }
     }

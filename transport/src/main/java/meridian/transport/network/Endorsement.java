@@ -9,6 +9,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.NativeCrypto;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -59,7 +60,7 @@ record Endorsement(byte[] tlsKey) implements Signable {
 
     static X509Certificate certify(KeyPair keys, Signer identity) throws GeneralSecurityException, IOException {
         TBSCertificate body = body(keys.getPublic().getEncoded(), identity);
-        var signer = java.security.Signature.getInstance("SHA256withECDSA");
+        var signer = java.security.Signature.getInstance("SHA256withECDSA", NativeCrypto.PROVIDER);
         signer.initSign(keys.getPrivate());
         signer.update(body.getEncoded());
         var certificate = new DERSequence(new ASN1Encodable[] {body, ALGORITHM, new DERBitString(signer.sign())});

@@ -14,7 +14,9 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
+import meridian.protocol.crypto.NativeCrypto;
 import meridian.protocol.crypto.Signer;
+import meridian.transport.io.Tls;
 
 /// One process's side of mutual TLS 1.3.
 ///
@@ -27,7 +29,8 @@ final class TlsIdentity {
 
     TlsIdentity(Signer identity) {
         try {
-            var generator = KeyPairGenerator.getInstance("EC");
+            // The JDK's curve first builds a table, which is slow in a cold JVM.
+            var generator = KeyPairGenerator.getInstance("EC", NativeCrypto.PROVIDER);
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keys = generator.generateKeyPair();
             X509Certificate certificate = Endorsement.certify(keys, identity);
@@ -49,6 +52,7 @@ final class TlsIdentity {
 
     private static SslContext build(SslContextBuilder builder) throws SSLException {
         return builder.protocols("TLSv1.3")
+                .keyStoreType(Tls.KEY_STORE_TYPE)
                 .trustManager(new EndorsedKeysOnly())
                 .endpointIdentificationAlgorithm(null) // Peers are known by key, not by host name.
                 .build();

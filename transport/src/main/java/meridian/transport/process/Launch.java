@@ -1,5 +1,7 @@
 package meridian.transport.process;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,19 @@ public record Launch(Path settings, @Nullable Path data) {
         JsonLog.install("starting");
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
         start.accept(parse(arguments));
-        HeapToucher.start();
+        announceListening();
+        Rush.afterwards(HeapToucher::start);
         Thread.currentThread().join();
+    }
+
+    /// Creates the file that `-Dmeridian.listening` names, for a launcher that waits.
+    private static void announceListening() {
+        String file = System.getProperty("meridian.listening");
+        try {
+            if (file != null) Files.writeString(Path.of(file), "");
+        } catch (IOException e) {
+            throw new StartupException("disk_failed", "cannot create " + file + ": " + e.getMessage());
+        }
     }
 
     static Launch parse(String[] arguments) {

@@ -1,0 +1,80 @@
+package meridian.transport.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+
+/// A process's first seconds on a host that it shares with a node that may vote. After a power loss all of them start
+/// at once and want more CPU than there is, and nobody is served until the members have their state. So the others
+/// give way, and every process puts off what service does not need.
+///
+/// Without `-Dmeridian.rush=true` nothing gives way and nothing is put off.
+public final class Rush {
+    /// The niceness of a member, and of anything once the rush is over.
+    public static final int NEEDED_FIRST = 0;
+
+    /// A gateway has a third of a member's weight: it is needed too, but has less to do.
+    public static final int NEEDED_NEXT = 5;
+
+    /// A node with no seat runs on what the others leave.
+    public static final int NOT_NEEDED = 15;
+
+    private static final boolean IS_ON = Boolean.getBoolean("meridian.rush");
+    private static final Duration LENGTH = Duration.ofSeconds(12);
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Path SESSION = Path.of("/proc/self/autogroup");
+
+    private Rush() {}
+
+    /// Keeps the process at the niceness that `wanted` gives, until the rush is over. Linux shares the CPU between
+    /// sessions first, and lets anyone take a session's niceness back, unlike a thread's. The process must have a
+    /// session of its own.
+    public static void giveWay(IntSupplier wanted) {
+        if (IS_ON && Files.isWritable(SESSION)) inBackground(() -> follow(wanted, LENGTH, Rush::setNiceness));
+    }
+
+    /// Runs a task that returns at once: after the rush, or now if there is none.
+    public static void afterwards(Runnable chore) {
+        if (!IS_ON) {
+            chore.run();
+            return;
+        }
+        inBackground(() -> {
+            LockSupport.parkNanos(LENGTH.toNanos());
+            chore.run();
+        });
+    }
+
+    /// Returns only once the niceness is back at its usual value.
+    ///
+    /// @param set says whether it succeeded
+    static void follow(IntSupplier wanted, Duration length, IntPredicate set) {
+        long startNanos = System.nanoTime();
+        int current = NEEDED_FIRST;
+        while (true) {
+            boolean isOver = System.nanoTime() - startNanos > length.toNanos();
+            int next = isOver ? NEEDED_FIRST : wanted.getAsInt();
+            if (next != current && set.test(next)) current = next;
+            if (isOver && current == NEEDED_FIRST) return;
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    /// The kernel lets ordinary users change only ten sessions a second.
+    private static boolean setNiceness(int niceness) {
+        try {
+            Files.writeString(SESSION, Integer.toString(niceness));
+            return true;
+        } catch (IOException tooSoon) {
+            return false;
+        }
+    }
+
+    private static void inBackground(Runnable task) {
+        Thread.ofPlatform().name("rush").daemon().start(task);
+    }
+}
