@@ -113,6 +113,9 @@ final class Pipeline {
         var stored = new ArrayList<StoredBlock>();
         for (StoredBlock block : run.blocks()) {
             if (block.height() > status.certifiedHeight() && !advance(state, block, run, stored)) break;
+            // A run seldom ends at a root while blocks share them.
+            if (!run.partial() && reads.isRootWanted() && state.isRooted() && state.checkStateRoot())
+                reads.settled(state);
         }
         if (ledger != null && !run.partial() && !state.checkStateRoot()) {
             diverge(new Divergence(state.height(), run.anchor().certificate(), null));

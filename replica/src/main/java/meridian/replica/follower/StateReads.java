@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class StateReads {
     private static final Duration SWEEP_PAUSE = Duration.ofMillis(25);
     private static final long CERTIFICATE_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+    /// Added to a read's wait while its height is reached but the accounts' root is not. It covers the rarest roots.
+    private static final long ROOT_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
     private record Waiting(StateRead read, long deadlineNanos) {}
 
@@ -27,6 +29,7 @@ final class StateReads {
     private @Nullable Ledger ledger;
 
     private @Nullable Anchor anchor;
+    private boolean isRootWanted;
     private boolean sweepScheduled;
 
     StateReads(Follower follower) {
@@ -42,7 +45,13 @@ final class StateReads {
     /// The state has advanced and is hashed.
     void settled(Ledger state) {
         ledger = state;
+        if (state.isRooted()) isRootWanted = false;
         waiting.removeIf(entry -> tryTake(entry.read(), false));
+    }
+
+    /// Whether a read has found its height without a root over the accounts, since the last one.
+    boolean isRootWanted() {
+        return isRootWanted;
     }
 
     /// The state has advanced without being hashed.
@@ -73,12 +82,19 @@ final class StateReads {
 
     private boolean tryTake(StateRead read, boolean lastChance) {
         if (ledger == null || ledger.height() < read.minHeight()) return false;
-        if (read.needsBalances() && !ledger.isRooted()) return false;
+        if (lacksOnlyRoot(read)) {
+            isRootWanted = true;
+            return false;
+        }
         if (!lastChance && !read.isWorthTaking(ledger)) return false;
         read.take(ledger);
         if (anchor != null && anchor.commit().height() == ledger.height()) read.certified(anchor);
         else taken.addLast(new Taken(read, ledger.height(), follower.loop().nanoTime() + CERTIFICATE_WAIT_NANOS));
         return true;
+    }
+
+    private boolean lacksOnlyRoot(StateRead read) {
+        return ledger != null && ledger.height() >= read.minHeight() && read.needsBalances() && !ledger.isRooted();
     }
 
     private void scheduleSweep() {
@@ -91,7 +107,7 @@ final class StateReads {
         sweepScheduled = false;
         long now = follower.loop().nanoTime();
         waiting.removeIf(entry -> {
-            boolean isDue = now - entry.deadlineNanos() >= 0;
+            boolean isDue = now - entry.deadlineNanos() >= (lacksOnlyRoot(entry.read()) ? ROOT_WAIT_NANOS : 0);
             if (isDue && !tryTake(entry.read(), true)) entry.read().fail();
             return isDue;
         });

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -183,6 +184,28 @@ class ExecutionTest {
             for (int i = 0; i < snapshot.balanceChunks(); i++)
                 assertTrue(snapshot.manifest().isChunk(i, snapshot.takeChunk(i)));
         }
+    }
+
+    @Test
+    void largerBlocksShareARootForLongerButNeverForGood() {
+        assertEquals(1, mostHeightsBetweenRoots(1_200, 0));
+        assertEquals(5, mostHeightsBetweenRoots(1_300, 10));
+        assertEquals(8, mostHeightsBetweenRoots(1_300, 0));
+        assertEquals(20, mostHeightsBetweenRoots(3_400, 10));
+        assertEquals(64, mostHeightsBetweenRoots(3_400, 0));
+    }
+
+    private long mostHeightsBetweenRoots(int transfers, int millisApart) {
+        // It is at its chain's head only once, but counts towards every block's size.
+        List<Batch> batches = List.of(bench.batch(0, Collections.nCopies(transfers, pay(1))));
+        long most = 0;
+        for (int block = 0, since = 1; block < 130; block++, since++) {
+            bench.pass(millisApart);
+            bench.execute(batches);
+            most = Math.max(most, since);
+            if (bench.ledger().isRooted()) since = 0;
+        }
+        return most;
     }
 
     @Test
