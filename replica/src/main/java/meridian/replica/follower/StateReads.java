@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class StateReads {
     private static final Duration SWEEP_PAUSE = Duration.ofMillis(25);
     private static final long CERTIFICATE_WAIT_NANOS = Duration.ofMillis(500).toNanos();
-    /// Added to a read's wait while its height is reached but the accounts' root is not. It covers the rarest roots.
-    private static final long ROOT_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
     private record Waiting(StateRead read, long deadlineNanos) {}
 
@@ -82,7 +80,7 @@ final class StateReads {
 
     private boolean tryTake(StateRead read, boolean lastChance) {
         if (ledger == null || ledger.height() < read.minHeight()) return false;
-        if (lacksOnlyRoot(read)) {
+        if (read.needsBalances() && !ledger.isRooted()) {
             isRootWanted = true;
             return false;
         }
@@ -91,10 +89,6 @@ final class StateReads {
         if (anchor != null && anchor.commit().height() == ledger.height()) read.certified(anchor);
         else taken.addLast(new Taken(read, ledger.height(), follower.loop().nanoTime() + CERTIFICATE_WAIT_NANOS));
         return true;
-    }
-
-    private boolean lacksOnlyRoot(StateRead read) {
-        return ledger != null && ledger.height() >= read.minHeight() && read.needsBalances() && !ledger.isRooted();
     }
 
     private void scheduleSweep() {
@@ -107,7 +101,7 @@ final class StateReads {
         sweepScheduled = false;
         long now = follower.loop().nanoTime();
         waiting.removeIf(entry -> {
-            boolean isDue = now - entry.deadlineNanos() >= (lacksOnlyRoot(entry.read()) ? ROOT_WAIT_NANOS : 0);
+            boolean isDue = now - entry.deadlineNanos() >= 0;
             if (isDue && !tryTake(entry.read(), true)) entry.read().fail();
             return isDue;
         });

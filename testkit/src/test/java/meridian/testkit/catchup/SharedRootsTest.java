@@ -31,7 +31,6 @@ class SharedRootsTest {
     private final SimAccount bob = consortium.accountHolding(0);
     private final RogueGateway giant = consortium.turnRogue(consortium.bank(3));
     private ChainHead head = consortium.chain().headOf(giant.bank());
-    private int batchTransfers = BATCH_TRANSFERS;
     private boolean isFlooding = true;
 
     @Test
@@ -59,28 +58,12 @@ class SharedRootsTest {
         Stories.awaitCurrent(consortium, ofSeconds(10), List.of(watcher, standby));
     }
 
-    @Test
-    void aReadIsAnsweredAtTheNextRootAlsoWhenTheLargestBlocksShareIt() {
-        batchTransfers = 3 * BATCH_TRANSFERS;
-        consortium.runFor(ofMillis(100));
-        flood();
-        for (int paid = 1; paid <= 4; paid++) {
-            consortium.awaitCertificate(alice.pay(bob, 1));
-            consortium
-                    .within(ofMillis(100))
-                    .await("no root", () -> !consortium.chain().isRooted());
-            var read = alice.bank().gateway().balance(alice.id(), consortium.height());
-            consortium.within(ofMillis(300)).await("the read", read::isDone);
-            assertEquals(100 - paid, read.join().state().orElseThrow().balance());
-        }
-    }
-
     /// Its transfers are large, and cheap to decline.
     private void flood() {
         if (!isFlooding) return;
         var account = new AccountId(giant.bank(), 1);
         var transfer = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, LONG_REFERENCE, false);
-        Batch batch = giant.sign(head, Collections.nCopies(batchTransfers, transfer));
+        Batch batch = giant.sign(head, Collections.nCopies(BATCH_TRANSFERS, transfer));
         head = requireNonNull(head.after(batch));
         giant.submit(batch, consortium.members());
         consortium.after(ofMillis(12), this::flood);

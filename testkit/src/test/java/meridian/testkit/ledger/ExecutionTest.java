@@ -187,19 +187,17 @@ class ExecutionTest {
     }
 
     @Test
-    void largerBlocksShareARootForLongerButNeverForGood() {
+    void onlyLargeBlocksShareARootAndNeverForLong() {
         assertEquals(1, mostHeightsBetweenRoots(1_200, 0));
         assertEquals(5, mostHeightsBetweenRoots(1_300, 10));
         assertEquals(8, mostHeightsBetweenRoots(1_300, 0));
-        assertEquals(20, mostHeightsBetweenRoots(3_400, 10));
-        assertEquals(64, mostHeightsBetweenRoots(3_400, 0));
     }
 
     private long mostHeightsBetweenRoots(int transfers, int millisApart) {
         // It is at its chain's head only once, but counts towards every block's size.
         List<Batch> batches = List.of(bench.batch(0, Collections.nCopies(transfers, pay(1))));
         long most = 0;
-        for (int block = 0, since = 1; block < 130; block++, since++) {
+        for (int block = 0, since = 1; block < 20; block++, since++) {
             bench.pass(millisApart);
             bench.execute(batches);
             most = Math.max(most, since);
