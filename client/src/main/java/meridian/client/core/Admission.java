@@ -19,6 +19,8 @@ final class Admission {
         static final Denial NOT_THE_WRITER = new Denial(Status.PENDING, Reasons.NOT_THE_WRITER);
     }
 
+    private static final int IDS_EXPECTED_AT_ONCE = 64;
+
     private final GatewayStore store;
     private final Outbox outbox;
     private final Submission submission;
@@ -43,10 +45,24 @@ final class Admission {
     }
 
     private void run() {
-        for (; cursor.next(); position++) {
+        var ahead = new OperationCursor(0, packed);
+        var ids = new long[2 * Math.min(submission.size(), IDS_EXPECTED_AT_ONCE)];
+        for (int expected = 0; cursor.next(); position++) {
+            if (position >= expected) expected += expect(ahead, ids);
             if (cursor.linked()) admitGroup();
             else if (!submission.isAnswered(position) && !replay()) admitNew(1, cursor.end() - cursor.start());
         }
+    }
+
+    private int expect(OperationCursor ahead, long[] ids) {
+        int count = 0;
+        for (; 2 * count < ids.length && ahead.next(); count++) {
+            ids[2 * count] = ahead.idHigh();
+            ids[2 * count + 1] = ahead.idLow();
+        }
+        outbox.ids().expect(ids, count);
+        store.expect(ids, count);
+        return count;
     }
 
     /// A linked group is signed whole or not at all: part of one would pay without its conditions.

@@ -25,6 +25,12 @@ public interface GatewayStore {
     @Nullable
     Entry find(long idHigh, long idLow, byte[] attempt, int start, int end);
 
+    /// A hint that these ids are about to be looked for. Each costs a wait for memory, and a tight loop over many lets
+    /// those waits overlap.
+    ///
+    /// @param ids the high and the low half of each
+    default void expect(long[] ids, int count) {}
+
     /// Adds the next batch of the chain. An id that is already there keeps its first record. Additions complete in
     /// order, and fail with [DamagedIndexException] if clearing the index would help.
     CompletableFuture<Void> add(Addition addition);

@@ -26,6 +26,9 @@ final class OpenIds {
     private long floor;
     private long next;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private long prefetched;
+
     OpenIds(long seed) {
         this.seed = seed;
     }
@@ -39,6 +42,13 @@ final class OpenIds {
             if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
         }
         return ABSENT;
+    }
+
+    /// See [GatewayStore#expect].
+    void expect(long[] ids, int count) {
+        long seen = 0;
+        for (int i = 0; i < count; i++) seen |= cells[home(hash(ids[2 * i], ids[2 * i + 1]))];
+        prefetched = seen;
     }
 
     Parcel parcel(long handle) {

@@ -38,11 +38,11 @@ public final class Backups {
                 var database = RocksDB.openReadOnly(
                         resources.options(), backup.resolve(RocksStore.INDEX).toString());
                 var ids = database.newIterator()) {
-            IndexSummary summary = IdTable.summaryOf(database);
+            IndexSummary summary = StoredIds.summaryOf(database);
             if (summary == null) throw damaged(backup, "its index is empty");
             RocksStore.requireOwner(summary, backup, ledger, bank);
             database.verifyChecksum();
-            long found = IdTable.scan(ids, () -> true, (_, _) -> {});
+            long found = StoredIds.scan(ids, () -> true, (_, _) -> {});
             if (found != summary.ids()) throw damaged(backup, "it has " + found + " of " + summary.ids() + " ids");
             new EvidenceFolder(backup.resolve(RocksStore.EVIDENCE)).read();
             return summary;

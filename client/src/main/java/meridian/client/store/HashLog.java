@@ -14,24 +14,13 @@ import org.rocksdb.WriteBatch;
 final class HashLog {
     private static final int PREFIX_BYTES = IdRecords.KEY_BYTES + 1;
 
-    private ByteBuffer hashes = ByteBuffer.allocate(0);
+    private HashLog() {}
 
-    /// Begins the record of a write with at most this many ids.
-    void begin(int ids) {
-        hashes = ByteBuffer.allocate(ids * Long.BYTES);
-    }
-
-    void add(long hash) {
-        hashes.putLong(hash);
-    }
-
-    /// Those added since [#begin].
-    LongBuffer hashes() {
-        return hashes.slice(0, hashes.position()).asLongBuffer();
-    }
-
-    void appendTo(WriteBatch write, long idsBefore) throws RocksDBException {
-        if (hashes.position() > 0) write.put(key(idsBefore), Arrays.copyOf(hashes.array(), hashes.position()));
+    static void append(WriteBatch write, long idsBefore, LongBuffer hashes) throws RocksDBException {
+        if (!hashes.hasRemaining()) return;
+        var record = ByteBuffer.allocate(hashes.remaining() * Long.BYTES);
+        record.asLongBuffer().put(hashes);
+        write.put(key(idsBefore), record.array());
     }
 
     /// Adds the hashes that were logged after the first `idsBefore` to a filter for as long as `wanted` holds, and

@@ -10,8 +10,8 @@ import meridian.client.core.IdHash;
 /// ever
 /// set, so a reader that races with it still sees every addition that happened before its read.
 final class IdFilter {
-    private static final int BITS_WHEN_BUILT = 32;
-    private static final int BITS_WHEN_FULL = 14;
+    private static final int BITS_WHEN_BUILT = 40;
+    private static final int BITS_WHEN_FULL = 20;
     private static final int LEAST_WORDS = 1 << 14;
 
     /// 256 MB, or an eighth of the heap. A filter that cannot grow sends more ids on to RocksDB, and stays right.
@@ -19,6 +19,9 @@ final class IdFilter {
             Math.clamp(Runtime.getRuntime().maxMemory() / 8 / Long.BYTES, LEAST_WORDS, 1 << 25);
 
     private final long[] words;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private long prefetched;
 
     IdFilter(long ids) {
         words = new long[Math.clamp(ids * BITS_WHEN_BUILT / Long.SIZE, LEAST_WORDS, MOST_WORDS)];
@@ -35,6 +38,13 @@ final class IdFilter {
 
     void addAll(LongBuffer hashes) {
         for (int i = 0; i < hashes.limit(); i++) add(hashes.get(i));
+    }
+
+    /// See [meridian.client.core.GatewayStore#expect].
+    void prefetch(long salt, long[] ids, int count) {
+        long seen = 0;
+        for (int i = 0; i < count; i++) seen |= words[wordOf(IdHash.of(salt, ids[2 * i], ids[2 * i + 1]))];
+        prefetched = seen;
     }
 
     boolean mayHold(long hash) {

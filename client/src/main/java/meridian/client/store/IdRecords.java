@@ -2,11 +2,9 @@ package meridian.client.store;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import meridian.client.core.GatewayStore.Addition;
 import meridian.client.core.GatewayStore.Entry;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
-import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 
 /// Encodes an id's key and record in buffers that it reuses, so each thread needs its own.
@@ -27,15 +25,18 @@ final class IdRecords {
         this.salt = ByteBuffer.allocate(Long.BYTES).putLong(salt).array();
     }
 
+    static int outcomeAndIndex(byte outcome, int index) {
+        return outcome << 24 | index;
+    }
+
     ByteBuffer key(long idHigh, long idLow) {
         return key.clear().putLong(idHigh).putLong(idLow).flip();
     }
 
-    /// For the operation under the cursor, which is at this position in the addition.
-    ByteBuffer record(Addition addition, int position, OperationCursor operation) {
-        value.clear().putLong(fingerprint(addition.operations(), operation.start(), operation.end()));
-        value.putInt(addition.outcomes()[position] << 24 | (addition.firstIndex() + position));
-        for (long rest = addition.marker().height(); rest != 0; rest >>>= Byte.SIZE) value.put((byte) rest);
+    /// Encodes one of these ids' records, which [#decode] then reads.
+    ByteBuffer record(RecentIds ids, int number) {
+        value.clear().putLong(ids.fingerprint(number)).putInt(ids.outcomeAndIndex(number));
+        for (long rest = ids.height(number); rest != 0; rest >>>= Byte.SIZE) value.put((byte) rest);
         return value.flip();
     }
 
@@ -53,7 +54,7 @@ final class IdRecords {
         return new Entry(Outcome.of(value.get(Long.BYTES)), height, value.getInt(Long.BYTES) & 0xFFFFFF, sameFields);
     }
 
-    private long fingerprint(byte[] packed, int start, int end) {
+    long fingerprint(byte[] packed, int start, int end) {
         digest.update(salt);
         digest.update(packed, start, end - start);
         Sha256.finishInto(digest, hash.array(), 0);

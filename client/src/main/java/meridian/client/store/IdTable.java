@@ -1,10 +1,13 @@
 package meridian.client.store;
 
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import meridian.client.core.GatewayStore.Addition;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.client.core.GatewayStore.Entry;
@@ -13,37 +16,25 @@ import meridian.client.core.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.wire.MalformedException;
-import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
-/// One open RocksDB of ids behind an [IdFilter]. One thread finds, one writes, and a third builds filters.
-///
-/// There is no write-ahead log. RocksDB makes whole write buffers durable in order, and the marker is in the same
-/// buffer as its ids, so whatever survives a crash is a complete index of a shorter chain.
+/// One open index: an [IdFilter], then the [RecentIds], then the [StoredIds]. One thread finds and one writes. Others
+/// move runs of recent ids to RocksDB, and build filters.
 final class IdTable implements AutoCloseable {
-    @FunctionalInterface
-    interface IdSink {
-        void accept(long high, long low);
-    }
+    private static final int LEAST_RUN_IDS = 1 << 10;
+    private static final int MOST_RUN_IDS = 1 << 18;
 
-    private final RocksDB database;
-    private final ReadOptions readOptions = new ReadOptions();
-    private final ReadOptions scanOptions = new ReadOptions().setFillCache(false);
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-    private final WriteBatch pending = new WriteBatch();
-    private final SortedRecords sorted = new SortedRecords(8192);
-    private final HashLog log = new HashLog();
+    private final StoredIds stored;
+    private final Executor storing;
     private final long salt;
     private final IdRecords forFinding;
     private final IdRecords forWriting;
+    private final IdRecords forStoring;
+
+    /// Oldest first, and never empty. A run leaves only once RocksDB has it.
+    private final Deque<RecentIds> recent = new ConcurrentLinkedDeque<>();
+
     private volatile IndexSummary summary;
 
     /// Null until the first has been built from the disk. RocksDB's own filters serve meanwhile.
@@ -51,52 +42,47 @@ final class IdTable implements AutoCloseable {
 
     private volatile @Nullable DamagedIndexException damage;
     private volatile boolean closing;
+
+    // Guarded by this.
     private boolean writeUnfinished;
     private boolean building;
+
+    // Confined to the thread that writes.
+    private IndexSummary sealed;
     private @Nullable Thread builder;
 
-    private IdTable(RocksDB database, IndexSummary summary) {
-        this.database = database;
+    /// Each run follows the one before, so after a failure none moves the marker over the gap.
+    private CompletableFuture<Void> lastStored = CompletableFuture.completedFuture(null);
+
+    private CompletableFuture<Void> lastButOneStored = lastStored;
+
+    private IdTable(StoredIds stored, Executor storing, IndexSummary summary) {
+        this.stored = stored;
+        this.storing = storing;
         this.summary = summary;
+        sealed = summary;
         salt = summary.salt();
         forFinding = new IdRecords(salt);
         forWriting = new IdRecords(salt);
+        forStoring = new IdRecords(salt);
+        recent.add(new RecentIds(summary.ids(), LEAST_RUN_IDS));
         if (summary.ids() == 0) filter = new IdFilter(0);
     }
 
     /// Opens the table in a folder, or makes an empty one for this ledger and bank.
     static IdTable open(RocksResources resources, Path folder, Hash ledger, int bank) throws RocksDBException {
-        RocksDB database = RocksDB.open(resources.options(), folder.toString());
+        var stored = new StoredIds(resources, folder);
         try {
-            IndexSummary stored = summaryOf(database);
-            long salt = new SecureRandom().nextLong();
-            var table = new IdTable(
-                    database, stored != null ? stored : new IndexSummary(ledger, bank, salt, 0, Marker.START));
+            IndexSummary summary = stored.summary();
+            if (summary == null)
+                summary = new IndexSummary(ledger, bank, new SecureRandom().nextLong(), 0, Marker.START);
+            var table = new IdTable(stored, resources.storing(), summary);
             table.renewFilterIfDue();
             return table;
         } catch (RocksDBException | MalformedException e) {
-            database.close();
+            stored.close();
             throw e;
         }
-    }
-
-    static @Nullable IndexSummary summaryOf(RocksDB database) throws RocksDBException {
-        byte[] stored = database.get(IndexSummary.KEY);
-        return stored == null ? null : Reader.decode(stored, IndexSummary::read);
-    }
-
-    /// Visits ids in order for as long as `wanted` holds, checking every block's checksum, and returns their
-    /// number.
-    static long scan(RocksIterator ids, BooleanSupplier wanted, IdSink sink) throws RocksDBException {
-        var key = ByteBuffer.allocateDirect(IdRecords.KEY_BYTES);
-        long count = 0;
-        for (ids.seekToFirst(); ids.isValid() && wanted.getAsBoolean(); ids.next()) {
-            if (ids.key(key.clear()) != IdRecords.KEY_BYTES) continue;
-            sink.accept(key.getLong(0), key.getLong(Long.BYTES));
-            count++;
-        }
-        ids.status();
-        return count;
     }
 
     IndexSummary summary() {
@@ -106,127 +92,161 @@ final class IdTable implements AutoCloseable {
     @Nullable
     Entry find(long high, long low, byte[] attempt, int start, int end) throws RocksDBException {
         if (damage != null) throw damage;
-        return mayHold(high, low) && load(forFinding, high, low) ? forFinding.decode(attempt, start, end) : null;
+        long hash = IdHash.of(salt, high, low);
+        return mayHold(hash) && load(forFinding, hash, high, low) ? forFinding.decode(attempt, start, end) : null;
+    }
+
+    /// See [meridian.client.core.GatewayStore#expect].
+    void expect(long[] ids, int count) {
+        IdFilter current = filter;
+        if (current != null) current.prefetch(salt, ids, count);
     }
 
     synchronized void write(List<Addition> additions) throws RocksDBException {
         if (damage != null) throw damage;
-        // After a failed write, a later one would move the marker over the gap.
         if (writeUnfinished) throw new IllegalStateException("an earlier write to the index failed");
         writeUnfinished = true;
-        long ids = summary.ids();
-        boolean allNew = additions.stream().allMatch(Addition::allNew);
-        int count =
-                additions.stream().mapToInt(added -> added.outcomes().length).sum();
-        var firsts = new FirstIds(salt, allNew ? 0 : count);
-        pending.clear();
-        log.begin(count);
+        if (lastStored.isDone()) await(lastStored);
         for (Addition addition : additions) {
-            var operation = new OperationCursor(summary.bank(), addition.operations());
-            for (int i = 0; operation.next(); i++) {
-                long high = operation.idHigh();
-                long low = operation.idLow();
-                // Only a bank that signs batches by hand repeats an id, and its first outcome stands.
-                if (!allNew && (!firsts.add(high, low) || (mayHold(high, low) && load(forWriting, high, low))))
-                    continue;
-                log.add(IdHash.of(salt, high, low));
-                if (sorted.isFull()) sorted.moveTo(pending);
-                sorted.add(high, low, forWriting.record(addition, i, operation));
-                ids++;
-            }
+            int count = addition.outcomes().length;
+            if (recent.getLast().room() < count) seal(count);
+            add(addition, recent.getLast());
         }
-        sorted.moveTo(pending);
-        log.appendTo(pending, summary.ids());
-        IdFilter current = filter;
-        if (current != null) current.addAll(log.hashes());
-        IndexSummary next = summary.with(ids, additions.getLast().marker());
-        pending.put(IndexSummary.KEY, next.encoded());
-        database.write(writeOptions, pending);
-        summary = next;
         writeUnfinished = false;
         renewFilterIfDue();
     }
 
     /// Starts to make all that has been written durable.
-    void flush() throws RocksDBException {
-        try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-            database.flush(options);
-        }
+    synchronized void flush() throws RocksDBException {
+        if (!writeUnfinished && !summary.equals(sealed)) seal(0);
     }
 
     /// Writes a consistent copy into a new folder, by hard links where it can.
     void copyTo(Path folder) throws RocksDBException {
-        try (var checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(folder.toString());
-        }
+        flush();
+        await(lastStored);
+        stored.copyTo(folder);
     }
 
+    /// Keeps what it can. The rest is fetched again, as after a crash.
     @Override
     public void close() {
         closing = true;
         if (builder != null) Threads.join(builder);
-        database.close();
-        pending.close();
-        writeOptions.close();
-        readOptions.close();
-        scanOptions.close();
+        try {
+            flush();
+        } catch (RocksDBException | RuntimeException _) {
+            // The write that met this failure has reported it.
+        }
+        lastStored.handle((_, _) -> true).join();
+        stored.close();
     }
 
-    private boolean mayHold(long high, long low) {
+    private void add(Addition addition, RecentIds run) throws RocksDBException {
+        int first = run.count();
+        var operation = new OperationCursor(summary.bank(), addition.operations());
+        for (int i = 0; operation.next(); i++) {
+            long high = operation.idHigh();
+            long low = operation.idLow();
+            long hash = IdHash.of(salt, high, low);
+            // Only a bank that signs batches by hand repeats an id, and its first outcome stands.
+            if (!addition.allNew() && isKnown(run, hash, high, low)) continue;
+            long fingerprint = forWriting.fingerprint(addition.operations(), operation.start(), operation.end());
+            int outcomeAndIndex = IdRecords.outcomeAndIndex(addition.outcomes()[i], addition.firstIndex() + i);
+            run.add(
+                    hash,
+                    high,
+                    low,
+                    fingerprint,
+                    outcomeAndIndex,
+                    addition.marker().height());
+            if (!addition.allNew()) run.publish();
+        }
+        run.publish();
         IdFilter current = filter;
-        return current == null || current.mayHold(IdHash.of(salt, high, low));
+        if (current != null) current.addAll(run.hashesFrom(first));
+        summary = summary.with(run.idsBefore() + run.count(), addition.marker());
     }
 
-    private boolean load(IdRecords records, long high, long low) throws RocksDBException {
-        return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
+    /// The filter does not have the ids of the addition that is being made.
+    private boolean isKnown(RecentIds run, long hash, long high, long low) throws RocksDBException {
+        return run.find(hash, high, low) != RecentIds.ABSENT || (mayHold(hash) && load(forWriting, hash, high, low));
+    }
+
+    private boolean mayHold(long hash) {
+        IdFilter current = filter;
+        return current == null || current.mayHold(hash);
+    }
+
+    private boolean load(IdRecords records, long hash, long high, long low) throws RocksDBException {
+        for (RecentIds run : recent) {
+            int number = run.find(hash, high, low);
+            if (number == RecentIds.ABSENT) continue;
+            records.record(run, number);
+            return true;
+        }
+        return stored.load(records, high, low);
+    }
+
+    /// Sends the newest run on its way to RocksDB, and waits if two are on theirs already.
+    private void seal(int neededRoom) throws RocksDBException {
+        await(lastButOneStored);
+        RecentIds run = recent.getLast();
+        IndexSummary withRun = summary;
+        int capacity = Math.clamp(2L * run.count(), LEAST_RUN_IDS, MOST_RUN_IDS);
+        recent.add(new RecentIds(withRun.ids(), Math.max(capacity, neededRoom)));
+        if (withRun.equals(sealed)) {
+            recent.remove(run);
+            return;
+        }
+        sealed = withRun;
+        lastButOneStored = lastStored;
+        lastStored = lastStored.thenRunAsync(() -> store(run, withRun), storing);
+    }
+
+    private void store(RecentIds run, IndexSummary withRun) {
+        try {
+            stored.write(run, withRun, forStoring);
+            recent.remove(run);
+        } catch (RocksDBException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private static void await(CompletableFuture<Void> storing) throws RocksDBException {
+        try {
+            storing.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RocksDBException cause) throw cause;
+            throw e;
+        }
     }
 
     private synchronized void renewFilterIfDue() {
         IdFilter current = filter;
-        long ids = summary.ids();
-        if (building || (current != null && !current.isOutgrown(ids))) return;
+        if (building || (current != null && !current.isOutgrown(summary.ids()))) return;
         if (builder != null) Threads.join(builder);
         building = true;
-        RocksIterator records = database.newIterator(scanOptions);
         builder = Thread.ofPlatform().name("id-filter").daemon().start(() -> {
-            try (records) {
-                buildFilter(records, ids);
-            } catch (RocksDBException e) {
+            try {
+                var next = new IdFilter(summary.ids());
+                long found = stored.fill(next, () -> !closing);
+                if (!closing) adopt(next, stored.fillSince(found, next));
+            } catch (RocksDBException | MalformedException e) {
                 damage = new DamagedIndexException(String.valueOf(e.getMessage()), e);
+            } catch (DamagedIndexException e) {
+                damage = e;
             }
         });
     }
 
-    /// From the ids that there were when `records` was made, and then from those written since. Writing waits only for
-    /// the last few.
-    private void buildFilter(RocksIterator records, long ids) throws RocksDBException {
-        var next = new IdFilter(ids);
-        long found = HashLog.replay(records, 0, this::isOpen, next);
-        // The log only saves time. The ids themselves say whether the index is whole.
-        if (found != ids) found = scan(records, this::isOpen, (high, low) -> next.add(IdHash.of(salt, high, low)));
-        if (!isWhole(found, ids)) return;
-        found += replaySince(found, next);
-        synchronized (this) {
-            if (writeUnfinished || !isWhole(found + replaySince(found, next), summary.ids())) return;
-            filter = next;
-            building = false;
-        }
-    }
-
-    private long replaySince(long idsBefore, IdFilter next) throws RocksDBException {
-        try (RocksIterator records = database.newIterator(scanOptions)) {
-            return HashLog.replay(records, idsBefore, this::isOpen, next);
-        }
-    }
-
-    private boolean isWhole(long found, long expected) {
-        if (found != expected && isOpen()) {
-            damage = new DamagedIndexException("it has " + found + " of " + expected + " ids", null);
-        }
-        return found == expected;
-    }
-
-    private boolean isOpen() {
-        return !closing;
+    /// Completes a filter that has the first `found` ids, while writing waits.
+    private synchronized void adopt(IdFilter next, long found) throws RocksDBException {
+        List<RecentIds> runs = List.copyOf(recent);
+        long idsBefore = runs.getFirst().idsBefore();
+        if (stored.fillSince(found, next) < idsBefore) throw new DamagedIndexException("it has lost ids", null);
+        runs.forEach(run -> next.addAll(run.hashesFrom(0)));
+        filter = next;
+        building = false;
     }
 }

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
@@ -26,9 +29,10 @@ public final class RocksResources implements AutoCloseable {
     /// Counted within the cache.
     private static final long ALL_WRITE_BUFFERS_BYTES = 192L << 20;
 
-    /// About 40,000 ids. A buffer that fits the processor's cache takes an id in under half the time of one of 8
-    /// MB.
-    private static final long WRITE_BUFFER_BYTES = 2L << 20;
+    /// More than a run of [RecentIds] takes, each of which is flushed at once.
+    private static final long WRITE_BUFFER_BYTES = 32L << 20;
+
+    private static final int STORING_THREADS = 4;
 
     static {
         loadLibrary();
@@ -36,6 +40,8 @@ public final class RocksResources implements AutoCloseable {
 
     private final LRUCache cache = new LRUCache(CACHE_BYTES, 4, false, 0.8);
     private final WriteBufferManager writeBuffers = new WriteBufferManager(ALL_WRITE_BUFFERS_BYTES, cache);
+    private final ExecutorService storing = Executors.newFixedThreadPool(
+            STORING_THREADS, Thread.ofPlatform().name("id-store-", 1).daemon().factory());
     private final BloomFilter filter = new BloomFilter(10);
 
     /// Random keys make every file overlap every other, so merging runs of like size rewrites far less than levels
@@ -64,9 +70,7 @@ public final class RocksResources implements AutoCloseable {
             .setWriteBufferManager(writeBuffers)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setArenaBlockSize(256 << 10)
-            .setMaxWriteBufferNumber(48)
-            // Eight buffers make one file, which spares a busy bank most of its syncs and its smallest merges.
-            .setMinWriteBufferNumberToMerge(8)
+            .setMaxWriteBufferNumber(6)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
             // Without this, one large sync at the end of a file would stall others on the same disk.
@@ -85,9 +89,15 @@ public final class RocksResources implements AutoCloseable {
         return options;
     }
 
+    /// The threads that write to RocksDB.
+    Executor storing() {
+        return storing;
+    }
+
     /// Only after every index has been closed.
     @Override
     public void close() {
+        storing.close();
         options.close();
         compaction.close();
         filter.close();

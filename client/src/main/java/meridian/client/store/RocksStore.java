@@ -57,7 +57,6 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     // Confined to the writer.
     private IdTable table;
-    private boolean unflushed;
 
     // Guarded by this.
     private @Nullable Group gathering;
@@ -143,6 +142,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         } catch (RocksDBException e) {
             throw new DamagedIndexException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    @Override
+    public void expect(long[] ids, int count) {
+        IdTable current = readable;
+        if (current != null) current.expect(ids, count);
     }
 
     @Override
@@ -242,7 +247,6 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             if (group.equals(gathering)) gathering = null;
         }
         table.write(group.additions);
-        unflushed = true;
     }
 
     private void replaceTable() throws RocksDBException, IOException {
@@ -256,9 +260,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     private void flush() {
         try {
-            if (unflushed) table.flush();
-            unflushed = false;
-        } catch (RocksDBException e) {
+            table.flush();
+        } catch (RocksDBException | RuntimeException e) {
             LOG.log(Level.WARNING, "cannot flush the index in " + folder + ": " + e.getMessage());
         }
     }

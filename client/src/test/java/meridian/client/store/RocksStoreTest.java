@@ -96,13 +96,13 @@ class RocksStoreTest {
         try (var database = RocksDB.openReadOnly(
                         resources.options(), data.resolve("index").toString());
                 var records = database.newIterator()) {
-            long salt = requireNonNull(IdTable.summaryOf(database)).salt();
+            long salt = requireNonNull(StoredIds.summaryOf(database)).salt();
             var filter = new IdFilter(5 * BATCH);
 
             assertEquals(5 * BATCH, HashLog.replay(records, 0, () -> true, filter));
             assertEquals(
                     5 * BATCH,
-                    IdTable.scan(
+                    StoredIds.scan(
                             records,
                             () -> true,
                             (high, low) -> assertTrue(filter.mayHold(IdHash.of(salt, high, low)))));

@@ -1,0 +1,121 @@
+package meridian.client.store;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import meridian.client.core.GatewayStore.DamagedIndexException;
+import meridian.client.core.IdHash;
+import meridian.protocol.wire.Reader;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/// The part of an index that RocksDB holds. Any thread may read, and one at a time may write.
+///
+/// There is no write-ahead log. RocksDB makes whole write buffers durable in order, and the marker is in the same
+/// buffer as its ids, so whatever survives a crash is a complete index of a shorter chain.
+final class StoredIds implements AutoCloseable {
+    @FunctionalInterface
+    interface IdSink {
+        void accept(long high, long low);
+    }
+
+    private final RocksDB database;
+    private final ReadOptions readOptions = new ReadOptions();
+    private final ReadOptions scanOptions = new ReadOptions().setFillCache(false);
+
+    StoredIds(RocksResources resources, Path folder) throws RocksDBException {
+        database = RocksDB.open(resources.options(), folder.toString());
+    }
+
+    static @Nullable IndexSummary summaryOf(RocksDB database) throws RocksDBException {
+        byte[] stored = database.get(IndexSummary.KEY);
+        return stored == null ? null : Reader.decode(stored, IndexSummary::read);
+    }
+
+    /// Visits ids in order for as long as `wanted` holds, checking every block's checksum, and returns their
+    /// number.
+    static long scan(RocksIterator ids, BooleanSupplier wanted, IdSink sink) throws RocksDBException {
+        var key = ByteBuffer.allocateDirect(IdRecords.KEY_BYTES);
+        long count = 0;
+        for (ids.seekToFirst(); ids.isValid() && wanted.getAsBoolean(); ids.next()) {
+            if (ids.key(key.clear()) != IdRecords.KEY_BYTES) continue;
+            sink.accept(key.getLong(0), key.getLong(Long.BYTES));
+            count++;
+        }
+        ids.status();
+        return count;
+    }
+
+    @Nullable
+    IndexSummary summary() throws RocksDBException {
+        return summaryOf(database);
+    }
+
+    /// Says whether the id is here, and if so leaves its record in `records`.
+    boolean load(IdRecords records, long high, long low) throws RocksDBException {
+        return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
+    }
+
+    /// Adds the ids and the summary that counts them, and starts to make them durable. That also leaves the next run an
+    /// empty write buffer, where each of its ids goes at the end.
+    void write(RecentIds ids, IndexSummary summary, IdRecords records) throws RocksDBException {
+        try (var batch = new WriteBatch(48 * ids.count());
+                var unlogged = new WriteOptions().setDisableWAL(true);
+                var soon = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+            for (int number : ids.sorted()) {
+                batch.put(records.key(ids.high(number), ids.low(number)), records.record(ids, number));
+            }
+            HashLog.append(batch, ids.idsBefore(), ids.hashesFrom(0));
+            batch.put(IndexSummary.KEY, summary.encoded());
+            database.write(unlogged, batch);
+            database.flush(soon);
+        }
+    }
+
+    /// Adds every id to a filter, unless it is no longer `wanted`, and returns their number.
+    ///
+    /// @throws DamagedIndexException if some are missing
+    long fill(IdFilter filter, BooleanSupplier wanted) throws RocksDBException {
+        try (RocksIterator records = database.newIterator(scanOptions)) {
+            records.seek(IndexSummary.KEY);
+            records.status();
+            if (!records.isValid()) return 0;
+            IndexSummary summary = Reader.decode(records.value(), IndexSummary::read);
+            long found = HashLog.replay(records, 0, wanted, filter);
+            // The log only saves time. The ids themselves say whether the index is whole.
+            if (found != summary.ids()) {
+                found = scan(records, wanted, (high, low) -> filter.add(IdHash.of(summary.salt(), high, low)));
+            }
+            if (found == summary.ids() || !wanted.getAsBoolean()) return found;
+            throw new DamagedIndexException("it has " + found + " of " + summary.ids() + " ids", null);
+        }
+    }
+
+    /// Adds the ids that came after the first `idsBefore`, and returns how many the filter then has.
+    long fillSince(long idsBefore, IdFilter filter) throws RocksDBException {
+        try (RocksIterator records = database.newIterator(scanOptions)) {
+            return idsBefore + HashLog.replay(records, idsBefore, () -> true, filter);
+        }
+    }
+
+    /// Writes a consistent copy into a new folder, by hard links where it can.
+    void copyTo(Path folder) throws RocksDBException {
+        try (var checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(folder.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+        readOptions.close();
+        scanOptions.close();
+    }
+}
