@@ -32,7 +32,9 @@ class RecentIdsTest {
     }
 
     private long sparse() {
-        return random.nextBoolean() ? 0 : (1L << random.nextInt(Long.SIZE)) | (1L << random.nextInt(Long.SIZE));
+        return random.ints(random.nextInt(3), 0, Long.SIZE)
+                .mapToLong(bit -> 1L << bit)
+                .reduce(0, (one, other) -> one | other);
     }
 
     private static int find(RecentIds run, UUID id) {
