@@ -7,7 +7,7 @@ import { checkRestart, readRestart } from "./restart.js";
 /** The committees that a chain of handovers proves, from the founding one on. */
 export class Epochs {
   readonly #ledger: Buffer;
-  readonly #ended = new Map<bigint, { committee: Committee; end: Commit; restarted: boolean }>();
+  readonly #ended = new Map<bigint, { committee: Committee; end: Commit }>();
   #current: Committee;
 
   constructor(genesis: Genesis, handovers: readonly Buffer[]) {
@@ -30,7 +30,7 @@ export class Epochs {
     check(isWithin, `height ${commit.height} is outside epoch ${commit.epoch}`);
     if (ended?.end.height === commit.height) {
       check(commit.encoded.equals(ended.end.encoded), `epoch ${commit.epoch} ended with another commit`);
-      if (ended.restarted && certificate.seals.length === 0) return;
+      if (certificate.seals.length === 0) return;
     }
     checkQuorum(certificate, committee, this.#ledger);
   }
@@ -43,7 +43,7 @@ export class Epochs {
     check(end.epoch === committee.epoch && end.height >= committee.firstHeight, "a handover is out of order");
     check(end.next?.epoch === end.epoch + 1n, "a handover does not name the next epoch");
     check(end.next.firstHeight === end.height + 1n, "a handover does not name the next height");
-    this.#ended.set(end.epoch, { committee, end, restarted: tag === 2 });
+    this.#ended.set(end.epoch, { committee, end });
     this.#current = end.next;
   }
 

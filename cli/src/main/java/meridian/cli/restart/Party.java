@@ -59,7 +59,7 @@ final class Party {
                 .toList();
         for (Entry candidate : furthestFirst) {
             var stopped = new StoppedNode(cluster, candidate);
-            if (stopped.newestCertificate() != null) return Optional.of(stopped);
+            if (stopped.replica().newestCertificate() != null) return Optional.of(stopped);
             stopped.close();
         }
         return Optional.empty();

@@ -91,7 +91,7 @@ public final class RestartCommand extends CommandGroup {
         var signed = reports.stream().map(party.files()::readReport).toList();
         try (var node = party.stopBestNode()
                 .orElseThrow(() -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
-            Plan plan = new Rehearsal(node).plan(signed, Objects.requireNonNullElse(members, List.of()));
+            Plan plan = node.rehearse().plan(signed, Objects.requireNonNullElse(members, List.of()));
             Terminal.note(summary(plan));
             PublicFiles.publish(out, Json.toBytes(party.files().toJson(new PlanFile(plan, List.of()))));
         }
@@ -106,7 +106,7 @@ public final class RestartCommand extends CommandGroup {
         banks.forEach(bank -> requireCovered(bank, plan));
         try (var node = party.stopBestNode().orElse(null)) {
             if (node == null) requireVouchedFor(offered, party.founding().domain());
-            else new Rehearsal(node).confirm(plan, reports);
+            else node.rehearse().confirm(plan, reports);
         }
         var approvals = new ArrayList<>(offered.approvals());
         for (OwnBank bank : banks) approvals.add(approveOnce(bank, plan.order()));
@@ -157,11 +157,11 @@ public final class RestartCommand extends CommandGroup {
     /// The bank's other nodes fetch the restart like any block.
     private static void install(StoppedNode node, Plan plan, Reports reports, List<Handover> handovers)
             throws IOException {
-        Certificate<Commit> newest = node.newestCertificate();
+        Certificate<Commit> newest = node.replica().newestCertificate();
         if (newest != null
                 && (newest.statement().epoch() > plan.last().epoch()
                         || newest.statement().equals(plan.last()))) return;
-        var rehearsal = new Rehearsal(node);
+        var rehearsal = node.rehearse();
         rehearsal.confirm(plan, reports);
         rehearsal.install(handovers);
     }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import meridian.cli.CommandFailure;
 import meridian.cli.DurableFiles;
 import meridian.cli.PublicFiles;
@@ -19,14 +18,12 @@ import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnBank;
 import meridian.protocol.act.Act;
-import meridian.protocol.chain.Block;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
-import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
+import meridian.replica.restart.Salvage;
 
 /// A bank's first step in a restart: it stops believing the old committee, for good, and hands in what it holds.
 ///
@@ -66,7 +63,8 @@ final class Withdrawal {
             var offers = new ArrayList<Act.Restart.Seat>();
             for (StoppedNode node : nodes) {
                 boolean votes = bank.cluster().node(node.name()).kind() != ProcessKind.WATCHER;
-                if (votes) offers.add(new Act.Restart.Seat(node.name(), node.replaceVotingKey()));
+                if (votes)
+                    offers.add(new Act.Restart.Seat(node.name(), node.replica().replaceVotingKey()));
             }
             return keep(
                     bank,
@@ -127,17 +125,9 @@ final class Withdrawal {
     private static Report salvaged(OwnBank bank, List<StoppedNode> nodes) throws IOException {
         Path file = bank.folder().resolve(SALVAGED);
         if (Files.exists(file)) return read(file).report();
-        Certificate<Commit> highest = null;
-        var tail = new TreeMap<Long, Block>();
-        for (StoppedNode node : nodes) {
-            Certificate<Commit> newest = node.newestCertificate();
-            long height = newest == null ? 0 : newest.statement().height();
-            if (newest != null
-                    && (highest == null || height > highest.statement().height())) highest = newest;
-            node.committedAbove(height).forEach(block -> tail.put(block.height(), block));
-        }
-        return keep(bank, file, new Report(bank.name(), 0, highest, List.copyOf(tail.values()), List.of()))
-                .report();
+        var salvage = new Salvage();
+        for (StoppedNode node : nodes) salvage.add(node.replica());
+        return keep(bank, file, salvage.report(bank.name(), 0, List.of())).report();
     }
 
     private static Report.Signed keep(OwnBank bank, Path file, Report report) throws IOException {

@@ -63,7 +63,7 @@ final class Certificates {
 
     /// What leads from the genesis to an anchor's committee.
     List<Handover> handoversFor(Anchor anchor) {
-        return epochs.handoversTo(anchor.certificate().statement().epoch());
+        return epochs.handoversFor(anchor.certificate());
     }
 
     /// The same anchor with a certificate that is known to be valid, or null if it proves nothing.

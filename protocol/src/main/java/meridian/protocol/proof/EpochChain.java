@@ -109,7 +109,13 @@ public final class EpochChain {
         return handoversFrom(epoch).stream().anyMatch(Handover.Restarted.class::isInstance);
     }
 
-    /// What leads from the genesis to the committee of `epoch`, as a receipt carries it.
+    /// What a receipt must carry beside this valid certificate. One without signatures needs its epoch's end too.
+    public List<Handover> handoversFor(Certificate<Commit> certificate) {
+        long epoch = certificate.statement().epoch();
+        return handoversTo(certificate.signatures().isEmpty() ? epoch + 1 : epoch);
+    }
+
+    /// What leads from the genesis to the committee of `epoch`.
     public List<Handover> handoversTo(long epoch) {
         return handovers.subList(0, position(epoch));
     }
@@ -122,8 +128,11 @@ public final class EpochChain {
         boolean inOffice = commit.height() >= committee.firstHeight()
                 && (end == null || commit.height() <= end.last().height());
         if (!inOffice) return Verdict.OUTSIDE_EPOCH;
-        if (end instanceof Handover.Restarted && commit.height() == end.last().height()) {
-            return certificate.equals(end.certificate()) ? Verdict.VALID : Verdict.OUTSIDE_EPOCH;
+        if (end != null && commit.height() == end.last().height()) {
+            // A restart may stand in for a certificate that did exist, so each form of the same end meets the other.
+            boolean isTheEnd = commit.equals(end.last());
+            if (isTheEnd && certificate.signatures().isEmpty()) return Verdict.VALID;
+            if (!isTheEnd && end instanceof Handover.Restarted) return Verdict.OUTSIDE_EPOCH;
         }
         return certificate.isValid(domain, committee) ? Verdict.VALID : Verdict.NO_QUORUM;
     }

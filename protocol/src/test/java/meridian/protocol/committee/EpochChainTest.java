@@ -115,6 +115,24 @@ class EpochChainTest {
     }
 
     @Test
+    void anEndThatWasBothCertifiedAndRestartedIsProvedInEitherFormFromEitherChain() {
+        Commit end = commit(1, 10, second);
+        var order = new Restart.Order(List.of(end, commit(2, 11, new Committee(3, 12, first.members()))));
+        List<Handover> restart = restart(order, genesis.roster(), 5).handovers();
+        var forms = List.of(Handover.of(certify(first, end)), restart.getFirst());
+
+        for (Handover known : forms) {
+            EpochChain chain = founded.extend(known).extend(restart);
+            for (Handover shown : forms) {
+                assertEquals(VALID, chain.check(shown.certificate()));
+                assertEquals(
+                        VALID,
+                        founded.extend(chain.handoversFor(shown.certificate())).check(shown.certificate()));
+            }
+        }
+    }
+
+    @Test
     void everyoneBuildsTheSameGenesisAndNobodyCanEditIt() {
         var descriptions = banks.stream()
                 .map(bank -> SignedDescription.fromJson(bank.description().toJson()))

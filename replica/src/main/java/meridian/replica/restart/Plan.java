@@ -41,9 +41,10 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
         var verified =
                 new Reports(reports, roster, banks.certificate().statement().timeMillis(), chain.domain());
         for (Report report : verified.all()) {
+            long height = report.heightSince(last().epoch());
             require(
-                    report.height() < last().height(),
-                    "the plan leaves out height " + report.height() + ", which " + report.bank() + " holds");
+                    height < last().height(),
+                    "the plan leaves out height " + height + ", which " + report.bank() + " holds");
         }
         var seats = members().stream()
                 .map(member -> new Act.Restart.Seat(member.name(), member.votingKey()))

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param timeMillis tells it from a report for an earlier ceremony
 /// @param certificate the highest that its nodes hold
-/// @param tail the blocks above that one for which its member signed results
+/// @param tail the blocks above that one that its member accepted as final. Any above the end of their epoch are void
 /// @param offers with fresh voting keys, those that still have the ledger first
 public record Report(
         String bank,
@@ -71,6 +71,14 @@ public record Report(
     /// The highest height that it knows of.
     public long height() {
         return tail.isEmpty() ? certifiedHeight() : tail.getLast().height();
+    }
+
+    /// The same, without the blocks of epochs before this one, which either are void or lie below their epoch's end.
+    long heightSince(long epoch) {
+        return tail.stream()
+                .filter(block -> block.header().epoch() >= epoch)
+                .mapToLong(Block::height)
+                .reduce(certifiedHeight(), Math::max);
     }
 
     @Override

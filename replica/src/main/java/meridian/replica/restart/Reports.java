@@ -52,11 +52,12 @@ public final class Reports {
     /// it was finalized. An invented one that extends all the others is only a block of batches that their banks
     /// did sign, which is no more than a leader may propose.
     public List<Block> tailAfter(Commit base, long nowMillis) {
+        long epoch = base.endsEpoch() ? base.epoch() + 1 : base.epoch();
         var chain = new TreeMap<Long, Block>();
         var source = new HashMap<Long, String>();
         for (Report report : reports) {
             for (Block block : report.tail()) {
-                if (block.height() <= base.height()) continue;
+                if (block.height() <= base.height() || block.header().epoch() < epoch) continue;
                 Block known = chain.putIfAbsent(block.height(), block);
                 source.putIfAbsent(block.height(), report.bank());
                 require(

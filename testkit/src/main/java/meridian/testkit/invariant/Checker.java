@@ -107,6 +107,18 @@ public final class Checker implements Wiretap {
         ONE_ORDER.require(first == null || first.equals(commit), () -> node + " reached " + commit + ", not " + first);
     }
 
+    /// A restart ceremony has added these blocks, of which the last is its own. Their results count as certified.
+    public void restarted(List<Block> blocks) {
+        for (Block block : blocks) {
+            if (block.height() > chain.height()) extend(block);
+            ONE_ORDER.require(
+                    chain.blockAt(block.height()).equals(block), () -> "the ceremony replaces block " + block.height());
+        }
+        // A lost member may have executed further without signing for it.
+        results.keySet().removeIf(height -> height >= chain.height());
+        certifiedHeight = chain.height();
+    }
+
     @Override
     public void sent(String machine, Message message) {
         sightings.note(message);
@@ -171,6 +183,10 @@ public final class Checker implements Wiretap {
     private void extendTo(Hash hash) {
         Block block = sightings.block(hash);
         if (block.height() > chain.height() + 1) extendTo(block.header().parent());
+        extend(block);
+    }
+
+    private void extend(Block block) {
         chain.extend(block);
         if (block.header().acts().isEmpty()) return;
         for (Node node : chain.roster().nodes()) {

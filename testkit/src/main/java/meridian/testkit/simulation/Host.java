@@ -137,6 +137,13 @@ public abstract class Host implements Named {
         return (isPaused() ? "paused, " : "") + report();
     }
 
+    /// Closes the running process's connections, and gives it a place on the network under a new session.
+    Endpoint reconnect() {
+        requireNonNull(endpoint).close(false);
+        endpoint = world.network().endpoint(process(), identity());
+        return endpoint;
+    }
+
     SimProcess process() {
         return requireNonNull(process, "it has never been started");
     }

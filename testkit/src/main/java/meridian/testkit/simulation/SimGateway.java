@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +25,10 @@ import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.port.Network;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.roster.Roster;
 import meridian.testkit.invariant.Banks;
@@ -44,6 +47,7 @@ public final class SimGateway extends Host {
     private final List<CompletableFuture<?>> calls = new ArrayList<>();
     private @Nullable SimIndex index;
     private @Nullable Gateway core;
+    private Network connections = (_, _) -> {};
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
@@ -95,6 +99,16 @@ public final class SimGateway extends Host {
             var _ = core().usePaymentKey(world.founding().keyring.signerOf(key), CALL_TIMEOUT)
                     .thenRun(() -> keyInUse = key);
         });
+    }
+
+    /// Takes up another gateway key. There is no TLS here, so what is left of that is a new session under the same
+    /// program, which hears nothing of the old connections' end.
+    public void changeGatewayKey() {
+        if (!isUp() || isPaused()) return;
+        note("connects with a new key");
+        Endpoint next = reconnect();
+        connections = next;
+        next.listen(core());
     }
 
     public void damageIndex() {
@@ -173,6 +187,7 @@ public final class SimGateway extends Host {
         index = index == null
                 ? new SimIndex(bank, machine.dice().fork(), life.loop("index"))
                 : index.reopen(life.loop("index"));
+        connections = network;
         var environment = new Environment(
                 founding.genesis,
                 roster,
@@ -181,7 +196,7 @@ public final class SimGateway extends Host {
                 bank,
                 world.tuning().client().withSpare(spare),
                 life.loop("gateway"),
-                network,
+                new CurrentConnections(),
                 index,
                 machine.dice().fork());
         keyInUse = keyOnDisk;
@@ -262,5 +277,17 @@ public final class SimGateway extends Host {
     private void requireUnavailable(Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (!(cause instanceof UnavailableException)) throw new AssertionError(name() + " failed a call", failure);
+    }
+
+    private final class CurrentConnections implements Network {
+        @Override
+        public void send(Peer to, Message message) {
+            connections.send(to, message);
+        }
+
+        @Override
+        public void broadcast(Collection<? extends Peer> to, Message message) {
+            connections.broadcast(to, message);
+        }
     }
 }

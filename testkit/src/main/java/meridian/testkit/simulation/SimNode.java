@@ -2,9 +2,12 @@ package meridian.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_FENCE;
+import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.protocol.committee.Member;
@@ -21,6 +24,8 @@ import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
+import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.restart.StoppedReplica;
 import meridian.replica.signing.SigningRecord;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hijack;
@@ -148,6 +153,30 @@ public final class SimNode extends Host {
         });
     }
 
+    /// Kills it, and runs a step of a restart ceremony on its disk. Time passes while that step waits.
+    public <T> T whileStopped(Function<StoppedReplica, T> step) {
+        kill();
+        Founding founding = world.founding();
+        var command = new SimProcess(machine, cause -> {
+            throw NO_NEEDLESS_STOP.broken("a command on " + name() + " stopped: " + cause);
+        });
+        var platform = new SimPlatform(
+                command, (_, _) -> {}, volume.diskOf(command), machine.dice().fork());
+        T result = step.apply(new StoppedReplica(
+                identityName(), platform, founding.genesis, founding.scheme, this::openingBalances, this::await));
+        command.kill();
+        return result;
+    }
+
+    private <T> T await(CompletableFuture<T> work, String what) {
+        world.await(World.PATIENCE, name() + " to " + what, work::isDone);
+        return work.join();
+    }
+
+    private @Nullable OpeningBalances openingBalances() {
+        return hasOpeningBalances ? world.founding().balances : null;
+    }
+
     /// Makes it a liar, which counts towards f for good. The adversary is in charge until [#reform] or the next start.
     public void corrupt(Adversary now) {
         note("turns " + now.getClass().getSimpleName());
@@ -190,7 +219,7 @@ public final class SimNode extends Host {
                 scheme,
                 identityName(),
                 identitySigner(),
-                () -> hasOpeningBalances ? founding.balances : null,
+                this::openingBalances,
                 world.tuning().ordering(),
                 followerSettings);
         height = 0;

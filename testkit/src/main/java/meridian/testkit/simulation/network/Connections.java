@@ -73,7 +73,7 @@ final class Connections {
     }
 
     private void settle(Endpoint one, Endpoint other) {
-        if (!one.process.isAlive() || !other.process.isAlive()) return;
+        if (!one.isOpen() || !other.isOpen()) return;
         Link out = one.linkTo(other);
         Link back = other.linkTo(one);
         out.open = !isCut(one, other);

@@ -20,6 +20,7 @@ public final class Endpoint implements Network {
 
     Receiver receiver = (_, _) -> {};
     private final SimNetwork network;
+    private boolean closed;
 
     Endpoint(SimNetwork network, SimProcess process, Peer identity) {
         this.network = network;
@@ -33,8 +34,10 @@ public final class Endpoint implements Network {
         network.connections().join(this);
     }
 
-    /// Leaves the network once the process is dead. Peers notice a killed process at once, and a lost machine late.
+    /// Leaves the network. Peers notice a closed connection at once, and a lost machine late.
     public void close(boolean machineLost) {
+        closed = true;
+        receiver = (_, _) -> {};
         network.connections().leave(this, machineLost);
     }
 
@@ -50,6 +53,10 @@ public final class Endpoint implements Network {
     public void broadcast(Collection<? extends Peer> to, Message message) {
         if (to.isEmpty() && process.isAlive()) network.send(this, List.of(), message);
         for (Peer peer : to) send(peer, message);
+    }
+
+    boolean isOpen() {
+        return !closed && process.isAlive();
     }
 
     String machine() {

@@ -6,8 +6,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Enactment;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.roster.Role;
@@ -35,6 +37,11 @@ public record Counts(Map<Measure, Long> values) {
         /// A gateway became its bank's writer after another process had been.
         TAKEOVERS(Long::sum),
         KEY_ROTATIONS(Long::sum),
+        /// Those among them of a gateway's key.
+        GATEWAY_KEYS(Long::sum),
+        RESTART_CEREMONIES(Long::sum),
+        /// Blocks of 1 MiB or more, which only a backlog makes.
+        FULL_BLOCKS(Long::sum),
         SUSPENSIONS(Long::sum),
         NEW_BANKS(Long::sum),
         ACCOUNTS_OPENED(Long::sum),
@@ -74,6 +81,7 @@ public record Counts(Map<Measure, Long> values) {
                 consortium.nodes().stream().mapToLong(SimNode::fences).sum());
         values.put(Measure.CONVICTIONS, (long) consortium.nodes(Role.CONVICTED).size());
         values.put(Measure.TAKEOVERS, takeovers(consortium));
+        values.put(Measure.FULL_BLOCKS, fullBlocks(consortium.chain()));
         values.putAll(ofBusiness(consortium.chain()));
         values.put(Measure.SLOWEST_RESUMPTION_MS, resumption.toMillis());
         values.put(Measure.SIMULATED_SECONDS, consortium.now().toSeconds());
@@ -97,16 +105,31 @@ public record Counts(Map<Measure, Long> values) {
     private static Map<Measure, Long> ofBusiness(Chain chain) {
         return Map.of(
                 Measure.KEY_ROTATIONS,
-                        governed(
-                                chain,
-                                change -> change instanceof Change.AddKey || change instanceof Change.ReplaceNodeKey),
+                governed(chain, change -> change instanceof Change.AddKey || change instanceof Change.ReplaceNodeKey),
+                Measure.GATEWAY_KEYS,
+                governed(chain, change -> change instanceof Change.AddKey act && act.kind() == Change.KeyKind.GATEWAY),
+                Measure.RESTART_CEREMONIES,
+                chain.deeds().stream()
+                        .filter(Enactment.Restarted.class::isInstance)
+                        .count(),
                 Measure.SUSPENSIONS,
-                        governed(chain, change -> change instanceof Change.SuspendBank act && act.suspended()),
-                Measure.NEW_BANKS, governed(chain, Change.AdmitBank.class::isInstance),
-                Measure.ACCOUNTS_OPENED, chain.applied(Kind.OPEN),
-                Measure.HOLDS_POSTED, chain.applied(Kind.POST_HOLD),
-                Measure.ISSUES_AND_REDEMPTIONS, chain.applied(Kind.ISSUE) + chain.applied(Kind.REDEEM),
-                Measure.DAYS_CLOSED, chain.day() - 1);
+                governed(chain, change -> change instanceof Change.SuspendBank act && act.suspended()),
+                Measure.NEW_BANKS,
+                governed(chain, Change.AdmitBank.class::isInstance),
+                Measure.ACCOUNTS_OPENED,
+                chain.applied(Kind.OPEN),
+                Measure.HOLDS_POSTED,
+                chain.applied(Kind.POST_HOLD),
+                Measure.ISSUES_AND_REDEMPTIONS,
+                chain.applied(Kind.ISSUE) + chain.applied(Kind.REDEEM),
+                Measure.DAYS_CLOSED,
+                chain.day() - 1);
+    }
+
+    private static long fullBlocks(Chain chain) {
+        return LongStream.rangeClosed(1, chain.height())
+                .filter(height -> chain.blockAt(height).sizeBytes() >= Limits.BLOCK_BYTES / 2)
+                .count();
     }
 
     private static long governed(Chain chain, Predicate<Change> counted) {

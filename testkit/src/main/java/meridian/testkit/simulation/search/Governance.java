@@ -10,6 +10,8 @@ import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 
 /// Operators who change the roster in the middle of everything else. [Upkeep] does what must follow a change.
@@ -42,6 +44,17 @@ final class Governance {
         propose(stage, change);
         // As for a stolen key, which is revoked while batches that it signed are under way.
         if (stage.dice.nextBoolean()) stage.after(stage.dice.millis(20, 500), () -> revokeOldKey(stage, bank.index()));
+    }
+
+    static void rotateGatewayKey(Stage stage) {
+        SimBank own = stage.dice.pick(stage.consortium.banks());
+        Bank bank = stage.consortium.roster().bank(own.index());
+        if (bank.gatewayKeys().size() > 1) {
+            own.gateways().forEach(SimGateway::changeGatewayKey);
+            propose(stage, new Change.RevokeKey(bank.name(), bank.gatewayKeys().getFirst()));
+        } else {
+            propose(stage, new Change.AddKey(bank.name(), Change.KeyKind.GATEWAY, newKey(stage, bank.name())));
+        }
     }
 
     static void revokeOldKey(Stage stage, int index) {

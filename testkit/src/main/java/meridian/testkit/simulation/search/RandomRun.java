@@ -15,6 +15,19 @@ public final class RandomRun {
 
     private static final Duration LONGEST_FILLING = Duration.ofMinutes(5);
 
+    /// One seed in this many has faults that were added later. No seed that had failed before is among them, so those
+    /// still draw what they drew.
+    private static final int EXTENDED_EVERY = 20;
+
+    private static final int EXTENDED_REMAINDER = 11;
+    private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.4;
+    private static final double SHARE_WITH_WORST_DAY = 0.1;
+
+    /// For those faults and the epilogue, so that they shift no other draw.
+    private final Dice extras;
+
+    private final boolean extended;
+    private final boolean rushed;
     private final Dice dice;
     private final Consortium consortium;
     private final Traffic traffic;
@@ -22,7 +35,10 @@ public final class RandomRun {
 
     private RandomRun(long seed) {
         dice = new Dice(seed).fork().fork();
-        consortium = Setups.draw(seed, dice);
+        extras = new Dice(~seed).fork();
+        extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
+        rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
+        consortium = Setups.draw(seed, dice, rushed ? 1 : 0);
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
         stage = new Stage(consortium, dice, traffic);
     }
@@ -44,6 +60,8 @@ public final class RandomRun {
 
     private Counts play() {
         consortium.startAll();
+        if (rushed) Rush.start(stage, extras.fork());
+        if (extended) stage.repeat(() -> extras.millis(50, 1000), () -> Governance.rotateGatewayKey(stage));
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
@@ -55,6 +73,7 @@ public final class RandomRun {
         recovery.withEveryone();
         traffic.stop();
         settle();
+        if (extras.chance(SHARE_WITH_WORST_DAY)) WorstDay.strike(stage, extras);
         return Counts.of(consortium, resumed);
     }
 

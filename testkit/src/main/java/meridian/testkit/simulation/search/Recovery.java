@@ -115,6 +115,15 @@ final class Recovery {
         serveEveryBank();
     }
 
+    /// Every node is up after a restart ceremony, so all must reach the top, and every bank must be served.
+    void afterRestart() {
+        healed.addAll(consortium.nodes());
+        var deadline = consortium.within(CATCH_UP);
+        consortium.nodes().stream().filter(Host::isUp).forEach(deadline::awaitCaughtUp);
+        serveEveryBank();
+        consortium.nodes().stream().filter(Host::isUp).forEach(deadline::awaitCaughtUp);
+    }
+
     private boolean healQuorum() {
         int before = healed.size();
         Committee committee = consortium.committee();

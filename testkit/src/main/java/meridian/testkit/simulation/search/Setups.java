@@ -22,7 +22,7 @@ final class Setups {
 
     private Setups() {}
 
-    static Consortium draw(long seed, Dice dice) {
+    static Consortium draw(long seed, Dice dice, int extraBanks) {
         double draw = dice.nextDouble();
         int faults = 1;
         while (draw >= SHARE_WITH_F_UP_TO[faults]) faults++;
@@ -30,7 +30,7 @@ final class Setups {
                 .cores(3 * faults + 1)
                 .standbys(dice.nextInt(3))
                 .watchers(dice.nextInt(3))
-                .banks(2 + dice.nextInt(2))
+                .banks(2 + dice.nextInt(2) + extraBanks)
                 .sites(1 + dice.nextInt(4))
                 .tuned(tuning -> tuning.with(ordering(dice)).with(client(dice)))
                 .parameter(Parameter.SILENCE_MILLIS, dice.scale(500, 6000))

@@ -1,8 +1,8 @@
-package meridian.cli.restart;
+package meridian.replica.restart;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,8 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import meridian.cli.CommandFailure;
-import meridian.cli.Terminal;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Member;
@@ -22,44 +20,52 @@ import meridian.protocol.proof.Restart;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
-import meridian.replica.restart.Plan;
-import meridian.replica.restart.Report;
-import meridian.replica.restart.Reports;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// Plays a restart on a stopped node's own state, which is how a bank knows that the result it signs is true. The
 /// node's disk changes only in [#install].
-final class Rehearsal {
-    private final StoppedNode node;
+public final class Rehearsal {
+    private final StoppedReplica node;
+    private final long nowMillis;
     private final Follower follower;
+    private final List<Block> played = new ArrayList<>();
     private final NavigableMap<Long, Commit> executed = Collections.synchronizedNavigableMap(new TreeMap<>());
     private final CompletableFuture<Restored> restored = new CompletableFuture<>();
     private final CompletableFuture<Boolean> installed = new CompletableFuture<>();
     private final Restored base;
 
-    Rehearsal(StoppedNode node) throws IOException {
+    /// Loads the node's state.
+    ///
+    /// @param nowMillis no block of a report may be much later than this
+    public Rehearsal(StoppedReplica node, long nowMillis) {
         this.node = node;
+        this.nowMillis = nowMillis;
         follower = node.newFollower();
         follower.listen(new Events());
-        Terminal.note("Loading the state of " + node.name());
         follower.start();
-        base = node.await(restored, "load its state");
+        base = node.waiter().await(restored, "load its state");
     }
 
-    long height() {
+    /// The blocks that it has executed on top of the node's own, the restart's last.
+    public List<Block> played() {
+        return List.copyOf(played);
+    }
+
+    private long height() {
         return base.commit().height();
     }
 
     /// Draws up the plan that follows from these reports.
     ///
     /// @param members none for the default choice
-    Plan plan(List<Report.Signed> signed, List<String> members) {
+    public Plan plan(List<Report.Signed> signed, List<String> members) {
         ProvenRoster banks = provenRoster();
         var reports = new Reports(
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
@@ -69,7 +75,7 @@ final class Rehearsal {
     }
 
     /// Refuses unless this node reaches the very results that the plan names.
-    void confirm(Plan plan, Reports reports) {
+    public void confirm(Plan plan, Reports reports) {
         require(
                 height() < plan.last().height(),
                 node.name() + " holds a certificate of height " + height() + ", which the plan leaves out");
@@ -82,13 +88,13 @@ final class Rehearsal {
     }
 
     /// Stores what [#confirm] played, as certified by the banks.
-    void install(List<Handover> handovers) {
+    public void install(List<Handover> handovers) {
         follower.adopt(handovers);
         handovers.stream()
                 .map(Handover::certificate)
                 .filter(end -> end.statement().height() > height())
                 .forEach(follower::certified);
-        node.await(installed, "store the restart");
+        node.waiter().await(installed, "store the restart");
     }
 
     /// Executes the tail and then the restart's own block, and returns the results that end an epoch.
@@ -99,17 +105,29 @@ final class Rehearsal {
                     !cheatingBanks().contains(bank),
                     node.name() + " holds a proof against the bank of " + member + ", which cannot have a seat");
         }
-        reports.tailAfter(base.commit(), System.currentTimeMillis()).forEach(this::execute);
+        for (Block block : reports.tailAfter(base.commit(), nowMillis)) {
+            if (block.header().epoch() >= epoch()) execute(block);
+        }
         reports.all().forEach(this::requireKept);
         Commit last = executed.isEmpty() ? base.commit() : executed.lastEntry().getValue();
         Bytes act = reports.seating(members).toBytes();
-        long epoch = follower.status().roster().committee().epoch();
         Commit end = execute(Block.of(
-                epoch, Act.Restart.VIEW, last.height() + 1, last.block(), last.timeMillis(), List.of(), List.of(act)));
+                epoch(),
+                Act.Restart.VIEW,
+                last.height() + 1,
+                last.block(),
+                last.timeMillis(),
+                List.of(),
+                List.of(act)));
         require(
                 end.endsEpoch(),
                 "these nodes cannot form a committee: each must be of a different bank in good standing");
         return List.copyOf(executed.values()).stream().filter(Commit::endsEpoch).toList();
+    }
+
+    /// That of the next block. A member may have accepted blocks beyond the end of an earlier one, which are void.
+    private long epoch() {
+        return follower.status().roster().committee().epoch();
     }
 
     /// A halt comes before the ledger can convict anyone, so the roster does not show these yet.
@@ -124,7 +142,9 @@ final class Rehearsal {
         follower.finalized(block);
         node.awaitExecution();
         Commit commit = executed.get(block.height());
-        if (commit == null) throw new CommandFailure("block " + block.height() + " is of an epoch that had ended");
+        if (commit == null)
+            throw new MalformedException("block " + block.height() + " is of an epoch that has not begun");
+        played.add(block);
         return commit;
     }
 
@@ -149,13 +169,16 @@ final class Rehearsal {
         if (height >= height()) return height == height() ? base.commit() : executed.get(height);
         var stored = new CompletableFuture<Optional<StoredBlock>>();
         follower.withBlocks(store -> stored.complete(store.block(height)));
-        return node.await(stored, "read a block").map(StoredBlock::commit).orElse(null);
+        return node.waiter()
+                .await(stored, "read a block")
+                .map(StoredBlock::commit)
+                .orElse(null);
     }
 
     private ProvenRoster provenRoster() {
         Certificate<Commit> certificate = follower.blocks().holdings().newest();
         if (certificate == null || !certificate.statement().equals(base.commit())) {
-            throw new CommandFailure(
+            throw new MalformedException(
                     node.name() + " has no certificate for its last block: let it catch up, or name another --node");
         }
         return new ProvenRoster(base.roster(), base.membership().recordsHash(), base.summary(), certificate);
@@ -179,7 +202,7 @@ final class Rehearsal {
 
         @Override
         public void diverged(Divergence divergence) {
-            restored.completeExceptionally(new CommandFailure(node.name() + ": " + divergence.describe()));
+            restored.completeExceptionally(new MalformedException(node.name() + ": " + divergence.describe()));
         }
     }
 }

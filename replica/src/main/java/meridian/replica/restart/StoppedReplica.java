@@ -1,0 +1,76 @@
+package meridian.replica.restart;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import meridian.protocol.chain.Block;
+import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.evidence.Charge;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.replica.audit.CaseFiles;
+import meridian.replica.follower.Follower;
+import meridian.replica.follower.FollowerSettings;
+import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.port.Platform;
+import meridian.replica.signing.DecidedBlocks;
+import meridian.replica.signing.SigningRecord;
+import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.StorageSettings;
+import org.jspecify.annotations.Nullable;
+
+/// What a restart ceremony does to the data of a node that is not running.
+///
+/// @param platform on that node's folder, with no network
+/// @param opening gives the genesis balances, or null if the node lacks them
+public record StoppedReplica(
+        String name,
+        Platform platform,
+        Genesis genesis,
+        SignatureScheme scheme,
+        Supplier<@Nullable OpeningBalances> opening,
+        Waiter waiter) {
+    /// Waits for work on the platform's loops, and throws if they stop or take too long.
+    public interface Waiter {
+        <T> T await(CompletableFuture<T> work, String what);
+    }
+
+    /// The highest certificate in its block log.
+    public @Nullable Certificate<Commit> newestCertificate() {
+        var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
+        store.open(EpochChain.of(genesis, scheme));
+        return store.holdings().newest();
+    }
+
+    /// The blocks above that certificate for which it may have signed a result. They go with its voting key.
+    public List<Block> tailAbove(@Nullable Certificate<Commit> newest) {
+        return DecidedBlocks.above(newest == null ? 0 : newest.statement().height(), platform, scheme);
+    }
+
+    /// Destroys the voting key, so that the node never again signs in the old epoch, and returns the next one.
+    public PublicKey replaceVotingKey() {
+        return SigningRecord.create(platform.disk(), scheme, platform.random());
+    }
+
+    /// The members that it holds proofs against, in whichever epoch.
+    List<Member> provedCheats() {
+        return new CaseFiles(platform.disk())
+                .charges().stream().map(Charge::culprit).toList();
+    }
+
+    /// The node's own pipeline. It is not started.
+    Follower newFollower() {
+        return new Follower(platform, genesis, scheme, name, FollowerSettings.defaults(), opening);
+    }
+
+    /// Waits until the execution loop has run all that was posted to it.
+    void awaitExecution() {
+        var reached = new CompletableFuture<Boolean>();
+        platform.loop("execution").post(() -> reached.complete(true));
+        waiter.await(reached, "execute");
+    }
+}

@@ -1,0 +1,115 @@
+package meridian.testkit.simulation.search;
+
+import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import meridian.protocol.act.Act;
+import meridian.protocol.chain.Block;
+import meridian.protocol.crypto.Signable;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Restart;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
+import meridian.replica.restart.Plan;
+import meridian.replica.restart.Rehearsal;
+import meridian.replica.restart.Report;
+import meridian.replica.restart.Salvage;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.machine.Dice;
+
+/// The banks' four steps of a restart ceremony, with the production code that the commands call.
+public final class Ceremony {
+    /// Nodes go on fetching blocks from each other while the files change hands.
+    private static final Duration BETWEEN_STEPS = Duration.ofSeconds(3);
+
+    private final Consortium consortium;
+    private final Dice dice;
+    private final Roster roster;
+    private final EpochChain founding;
+    private final long nowMillis;
+
+    /// Every node of the roster takes part, with whatever its disk holds.
+    public Ceremony(Consortium consortium, Dice dice) {
+        this.consortium = consortium;
+        this.dice = dice;
+        this.roster = consortium.roster();
+        this.founding = EpochChain.of(consortium.genesis(), consortium.domain().scheme());
+        this.nowMillis =
+                consortium.chain().commitAt(consortium.chain().height()).timeMillis();
+    }
+
+    /// Holds the ceremony and starts everything, and says whether the run can go on. It cannot if the plan rightly
+    /// drops a block that only a lost member had signed, since the checker cannot take a block back.
+    public boolean hold() {
+        consortium.banks().forEach(bank -> bank.gateways().forEach(Host::kill));
+        List<Report.Signed> reports = roster.banks().stream().map(this::report).toList();
+        nodes().forEach(Host::start);
+        consortium.runFor(BETWEEN_STEPS);
+
+        SimNode planner = nodes().stream()
+                .filter(node -> consortium.checker().trusts(node.name()))
+                .max(Comparator.comparingLong(SimNode::height))
+                .orElseThrow();
+        Plan plan = planner.whileStopped(stopped -> new Rehearsal(stopped, nowMillis).plan(reports, List.of()));
+        CERTIFIED_IS_TRUE.require(
+                plan.last().height() > consortium.height(),
+                () -> "the ceremony ends at " + plan.last() + ", though " + consortium.height() + " was certified");
+        if (plan.last().height() <= consortium.chain().height()) return false;
+
+        consortium.checker().restarted(finish(planner, plan));
+        for (SimNode node : dice.some(dice.nextInt(nodes().size()), nodes())) {
+            if (!node.equals(planner)
+                    && node.height() == plan.banks().certificate().statement().height()) finish(node, plan);
+        }
+        nodes().forEach(Host::start);
+        consortium.banks().forEach(bank -> bank.gateway().start());
+        return true;
+    }
+
+    private Report.Signed report(Bank bank) {
+        var held = new Salvage();
+        var offers = new ArrayList<Act.Restart.Seat>();
+        for (Node node : roster.nodes()) {
+            if (node.bank() != bank.index()) continue;
+            SimNode machine = consortium.node(node.name());
+            machine.expectFence();
+            machine.whileStopped(stopped -> {
+                held.add(stopped);
+                return !node.isWatcher() && offers.add(new Act.Restart.Seat(node.name(), stopped.replaceVotingKey()));
+            });
+        }
+        Report report = held.report(bank.name(), nowMillis, offers);
+        return new Report.Signed(report, approval(report, bank).signature());
+    }
+
+    /// Returns the blocks that the restart adds to this node's chain.
+    private List<Block> finish(SimNode node, Plan plan) {
+        var approvals = roster.banks().stream()
+                .map(bank -> approval(plan.order(), bank))
+                .toList();
+        EpochChain chain = founding.extend(plan.handovers())
+                .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
+        return node.whileStopped(stopped -> {
+            var rehearsal = new Rehearsal(stopped, nowMillis);
+            rehearsal.confirm(plan, plan.check(founding));
+            rehearsal.install(chain.handoversTo(chain.epoch()));
+            return rehearsal.played();
+        });
+    }
+
+    private Approval approval(Signable subject, Bank bank) {
+        return Approval.of(
+                subject, bank.name(), consortium.keyring().signerOf(bank.governanceKey()), consortium.domain());
+    }
+
+    private List<SimNode> nodes() {
+        return roster.nodes().stream().map(node -> consortium.node(node.name())).toList();
+    }
+}
