@@ -20,7 +20,7 @@ public final class RandomRun {
     private static final int EXTENDED_EVERY = 20;
 
     private static final int EXTENDED_REMAINDER = 11;
-    private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.4;
+    private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
 
     /// For those faults and the epilogue, so that they shift no other draw.
@@ -38,7 +38,7 @@ public final class RandomRun {
         extras = new Dice(~seed).fork();
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
         rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
-        consortium = Setups.draw(seed, dice, rushed ? 1 : 0);
+        consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0);
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
         stage = new Stage(consortium, dice, traffic);
     }

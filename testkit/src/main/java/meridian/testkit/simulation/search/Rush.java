@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
@@ -18,9 +21,11 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.machine.Dice;
 
-/// A bank that fills every member's pool in bursts, which is more than a leader's window lets through. It signs by
-/// hand, and its transfers are large and cheap to decline, since the simulator pays for each.
+/// A bank that keeps every member's pool full for a while. Two of them send more than a leader's window lets through.
+/// It signs by hand, and its transfers are large and cheap to decline, since the simulator pays for each.
 final class Rush {
+    static final int BANKS = 2;
+
     private static final int BURST_BYTES = 2 * Limits.WINDOW_BYTES;
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
 
@@ -35,12 +40,19 @@ final class Rush {
         this.consortium = consortium;
         this.dice = dice;
         this.gateway = consortium.turnRogue(consortium.banks().getLast());
-        this.leftBytes = dice.scale(BURST_BYTES, 3L * BURST_BYTES);
+        this.leftBytes = dice.scale(BURST_BYTES * 3 / 4, 2L * BURST_BYTES);
     }
 
+    /// COMMITs are late meanwhile, as from busy members, which is what makes the window shrink.
     static void start(Stage stage, Dice dice) {
-        var rush = new Rush(stage.consortium, dice);
-        stage.after(dice.millis(1, 4000), () -> stage.repeat(() -> dice.millis(30, 300), rush::send));
+        List<Rush> banks = Stream.generate(() -> new Rush(stage.consortium, dice))
+                .limit(BANKS)
+                .toList();
+        stage.after(dice.millis(300, 3000), () -> {
+            var late = stage.consortium.network().delay(sent -> sent.carries(Committed.class), dice.millis(30, 300));
+            stage.after(dice.millis(1000, 3000), late::end);
+            banks.forEach(bank -> stage.repeat(() -> dice.millis(30, 100), bank::send));
+        });
     }
 
     private void send() {
