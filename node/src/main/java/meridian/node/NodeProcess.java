@@ -85,6 +85,10 @@ public final class NodeProcess implements AutoCloseable {
         var monitor = new Monitor(replica, ported, network);
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);
+        replica.follower()
+                .putOffLoadingWhile(() -> Rush.isAtItsHeight()
+                        && isSpare(replica)
+                        && !replica.catchup().seesLedgerRunning());
         replica.start();
         Rush.giveWay(() -> isSpare(replica) ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST);
         network.start(ports.wrap(monitor.observing(replica)));
@@ -115,7 +119,7 @@ public final class NodeProcess implements AutoCloseable {
                 settings.name(),
                 identity,
                 this::openingBalances,
-                OrderingSettings.DEFAULT,
+                OrderingSettings.DEFAULT.forColdStart(),
                 settings.follower());
     }
 

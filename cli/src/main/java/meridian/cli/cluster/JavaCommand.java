@@ -25,7 +25,9 @@ final class JavaCommand {
 
     static List<String> of(Cluster cluster, Entry process) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
-        var flags = new JvmFlags(process.kind(), cluster.file().accounts(), Machine.current(), neighbours);
+        boolean joinsTheRush = isInstalled("setsid") && Priority.joinsTheRush(cluster, process);
+        var flags =
+                new JvmFlags(process.kind(), cluster.file().accounts(), Machine.current(), neighbours, joinsTheRush);
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 
@@ -33,7 +35,6 @@ final class JavaCommand {
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
-        if (isInstalled("setsid") && Priority.joinsTheRush(cluster, process)) words.addAll(JvmFlags.FOR_THE_RUSH);
         StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));
         words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));

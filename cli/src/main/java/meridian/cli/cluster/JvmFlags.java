@@ -6,7 +6,8 @@ import java.util.List;
 /// The JVM flags for one process, from its kind, the size of the ledger and the room on its host.
 ///
 /// @param neighbours how many of the cluster's processes run on the host, this one included
-record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours) {
+/// @param joinsTheRush see [Priority#joinsTheRush]
+record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours, boolean joinsTheRush) {
     /// Balances, their index and the state tree.
     private static final long STATE_BYTES_PER_ACCOUNT = 30;
 
@@ -24,7 +25,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
 
     /// The optimising compiler waits for ten times its usual counts. Much of start-up passes the usual ones, which cost
     /// each JVM two CPU-seconds and kept the compiler from the code that loads and replays the ledger.
-    static final List<String> FOR_THE_RUSH = List.of(
+    private static final List<String> FOR_THE_RUSH = List.of(
             "-Dmeridian.rush=true",
             "-XX:Tier4InvocationThreshold=50000",
             "-XX:Tier4MinInvocationThreshold=6000",
@@ -49,7 +50,9 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         else if (isStarved()) flags.addAll(frugal(usual));
         else if (kind == ProcessKind.GATEWAY) flags.addAll(shortPauses(usual * 2, usual * 2 + 2048));
         else flags.addAll(thrifty());
-        if (kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
+        // Vector hashing saves a tenth of a core, but compiling it adds over a second to a crowded restart.
+        if (joinsTheRush) flags.addAll(FOR_THE_RUSH);
+        else if (kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
         if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
         else if (!isRoomy()) {
             int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? 2 : 8);

@@ -43,7 +43,7 @@ final class Priority {
         Machine machine = Machine.current();
         return !machine.isRoomyFor(neighbours.size())
                 && !machine.isStarvedBy(neighbours.size())
-                && niceness(cluster, process) == 0
+                && process.kind() != ProcessKind.WATCHER
                 && neighbours.stream()
                         .map(Entry::kind)
                         .anyMatch(kind -> kind == ProcessKind.CORE || kind == ProcessKind.STANDBY);

@@ -121,6 +121,11 @@ public final class Catchup implements Part {
                 && (isRecent(status) || confirmedByMembers);
     }
 
+    /// Whether some peer has shown a certificate of the last few seconds, by this node's clock.
+    public boolean seesLedgerRunning() {
+        return Math.abs(loop.wallMillis() - fetcher.target().timeMillis()) < FRESH.toMillis();
+    }
+
     public CatchupStatus status() {
         Peer.Node source = fetcher.source();
         return new CatchupStatus(

@@ -107,6 +107,9 @@ final class LeaderWatch {
         Peer.Node leader = seat.peer(shared.leaderSeat());
         long silenceNanos = shared.settings().heartbeatInterval().toNanos()
                 + shared.patience().timeoutNanos();
+        // One that is still loading its state is not merely cold.
+        if (shared.health().heartbeat(leader, Long.MAX_VALUE) == null)
+            silenceNanos -= shared.patience().coldNanos();
         return shared.health().isDisconnected(leader) || shared.health().silentNanos(leader) > silenceNanos;
     }
 

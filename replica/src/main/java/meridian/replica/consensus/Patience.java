@@ -3,6 +3,7 @@ package meridian.replica.consensus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /// How long a leader is waited for. It follows the measured network and disk, doubles while leaders keep being
 /// replaced, and has a cap, so that service resumes promptly however long an outage was. It outlives epochs.
@@ -11,6 +12,7 @@ public final class Patience {
     private static final long JITTER_NANOS = Duration.ofMillis(6).toNanos();
     private static final long MAX_EXECUTION_NANOS = Duration.ofMillis(250).toNanos();
     private static final int MAX_DOUBLINGS = 10;
+    private static final int WARM_UP_ALLOWANCES = 30;
 
     private final OrderingSettings settings;
     private int faults;
@@ -21,6 +23,8 @@ public final class Patience {
     private long lagNanos;
     private long usualLagNanos;
     private long executionNanos;
+    private @Nullable Long firstVotingNanos;
+    private long coldNanos;
 
     public Patience(OrderingSettings settings) {
         this.settings = settings;
@@ -28,6 +32,9 @@ public final class Patience {
 
     /// `ownLagNanos` is how far this node is behind in reading its own messages, which is never the leader's fault.
     void measured(long nowNanos, int committeeFaults, long quorumRoundTripNanos, long ownSyncNanos, long ownLagNanos) {
+        if (firstVotingNanos == null) firstVotingNanos = nowNanos;
+        coldNanos =
+                Math.max(0, settings.coldAllowance().toNanos() - (nowNanos - firstVotingNanos) / WARM_UP_ALLOWANCES);
         faults = committeeFaults;
         lagNanos = ownLagNanos;
         usualLagNanos += (Math.min(ownLagNanos, settings.maxTimeout().toNanos()) - usualLagNanos) / 4;
@@ -84,7 +91,9 @@ public final class Patience {
     /// The longest that a batch should take from reaching a voter to coming back in a proposal. The detour through
     /// the leader is at most one round trip.
     long promptNanos() {
-        return stretched(roundTripNanos + 2 * settings.blockInterval().toNanos() + JITTER_NANOS) + 2 * strainNanos();
+        return stretched(roundTripNanos + 2 * settings.blockInterval().toNanos() + JITTER_NANOS)
+                + 2 * strainNanos()
+                + coldNanos;
     }
 
     /// The longest that a prompt leader's block should take from reaching a voter to being notarized.
@@ -93,7 +102,12 @@ public final class Patience {
     }
 
     private long ownDelayNanos() {
-        return lagNanos + 2 * usualLagNanos + executionNanos;
+        return lagNanos + 2 * usualLagNanos + executionNanos + coldNanos;
+    }
+
+    /// The part of each timeout that is owed to this node's own recent start.
+    long coldNanos() {
+        return coldNanos;
     }
 
     boolean isStrained() {

@@ -45,6 +45,7 @@ public record Tuning(
                 usual.tick(),
                 usual.baseTimeout(),
                 usual.maxTimeout(),
+                usual.coldAllowance(),
                 segmentBytes);
     }
 }

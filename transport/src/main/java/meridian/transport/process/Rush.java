@@ -25,6 +25,8 @@ public final class Rush {
 
     private static final boolean IS_ON = Boolean.getBoolean("meridian.rush");
     private static final Duration LENGTH = Duration.ofSeconds(12);
+    private static final Duration HEIGHT = Duration.ofSeconds(7);
+    private static final long START_NANOS = System.nanoTime();
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Path SESSION = Path.of("/proc/self/autogroup");
 
@@ -35,6 +37,12 @@ public final class Rush {
     /// session of its own.
     public static void giveWay(IntSupplier wanted) {
         if (IS_ON && Files.isWritable(SESSION)) inBackground(() -> follow(wanted, LENGTH, Rush::setNiceness));
+    }
+
+    /// Whether the members are probably still loading. Heavy work slows them even at a low priority, because cores
+    /// share their caches, and two virtual ones are often one.
+    public static boolean isAtItsHeight() {
+        return IS_ON && System.nanoTime() - START_NANOS < HEIGHT.toNanos();
     }
 
     /// Runs a task that returns at once: after the rush, or now if there is none.

@@ -54,6 +54,7 @@ final class Setups {
                 usual.tick(),
                 dice.chance(0.2) ? Duration.ofMillis(5) : usual.baseTimeout(),
                 usual.maxTimeout(),
+                usual.coldAllowance(),
                 (int) dice.scale(4 << 10, 64 << 10));
     }
 
