@@ -16,4 +16,13 @@ public record Answer(Status status, String reason, long height, int index, boole
     public static Answer uncertified(Status status, String reason) {
         return new Answer(status, reason, 0, 0, false);
     }
+
+    public boolean isApplied() {
+        return status == Status.APPLIED;
+    }
+
+    /// Such as `declined (insufficient_funds)`.
+    public String describe() {
+        return reason.isEmpty() ? status.label() : status.label() + " (" + reason + ")";
+    }
 }

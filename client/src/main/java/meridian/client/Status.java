@@ -1,6 +1,10 @@
 package meridian.client;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import meridian.protocol.operation.Outcome;
 
 /// What a caller is told about one operation.
@@ -20,7 +24,19 @@ public enum Status {
     /// Malformed, or not this bank's to ask for. Nothing changed.
     INVALID;
 
+    private static final Map<String, Status> BY_LABEL =
+            Arrays.stream(values()).collect(toUnmodifiableMap(Status::label, status -> status));
+
     private final String label = name().toLowerCase(Locale.ROOT);
+
+    /// The status with this [#label].
+    ///
+    /// @throws IllegalArgumentException if there is none
+    public static Status labelled(String label) {
+        Status status = BY_LABEL.get(label);
+        if (status == null) throw new IllegalArgumentException("unknown status " + label);
+        return status;
+    }
 
     public static Status of(Outcome outcome) {
         if (outcome.isDecline()) return DECLINED;
@@ -30,6 +46,11 @@ public enum Status {
     /// Whether a certificate stands behind it, which also means that it never changes.
     public boolean isCertified() {
         return this == APPLIED || this == DECLINED || this == CANCELLED;
+    }
+
+    /// Whether sending the operation again can lead to another answer.
+    public boolean isOpen() {
+        return this == PENDING || this == REFUSED;
     }
 
     /// The stable spelling in files and APIs.

@@ -77,7 +77,7 @@ public final class AccountCommand extends CommandGroup {
                 throw new CommandFailure("account numbers end at " + AccountId.MAX_NUMBER);
             }
         }
-        sending.send(firsts.stream()
+        sending.sendMany(firsts.stream()
                 .flatMap(first -> range(first, accounts.count))
                 .map(account -> {
                     ObjectNode json = single ? sending.operation(kind) : sending.operation(kind, account);

@@ -41,9 +41,9 @@ public final class CancelCommand implements Subcommand {
                 .put("id", Spellings.id(id).toString());
         try (var http = new ClusterHttp(cluster)) {
             var answer = new BankGateway(cluster, http, bank)
-                    .send(BankGateway.Body.ofOperations(List.of(cancel)), Duration.ofSeconds(15))
+                    .send(BankGateway.Body.ofOperations(List.of(cancel)), null, Duration.ofSeconds(15))
                     .getFirst();
-            if (!answer.isCertified())
+            if (!answer.status().isCertified())
                 throw new CommandFailure(answer.describe() + ": the id is not settled; try again");
             Terminal.out()
                     .println(answer.describe() + ": id " + id + ", height " + answer.height() + ", index "

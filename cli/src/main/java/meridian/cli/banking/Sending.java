@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -19,15 +21,16 @@ import java.util.stream.Stream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
-import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
-import meridian.cli.csv.CsvOutput;
 import meridian.cli.csv.Spellings;
-import meridian.cli.payment.Answer;
+import meridian.cli.payment.AnswerTable;
 import meridian.cli.payment.BankGateway;
 import meridian.cli.payment.OutputFiles;
+import meridian.cli.payment.Series;
+import meridian.client.Answer;
+import meridian.client.Status;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Kind;
@@ -62,7 +65,8 @@ final class Sending {
 
     private @Nullable Spellings spellings;
     private @Nullable UUID parsedId;
-    private @Nullable CsvOutput out;
+    private @Nullable AnswerTable out;
+    private volatile @Nullable Answer leftOpen;
 
     String account(String text) throws IOException {
         return spellings().accountText(text);
@@ -101,20 +105,32 @@ final class Sending {
     }
 
     void send(Stream<Request> requests, Predicate<Answer> isSuccess) throws IOException, InterruptedException {
+        send(requests, 1, new Tally(isSuccess));
+    }
+
+    /// The same with several requests under way, so that only each bank's operations keep their order.
+    void sendMany(Stream<Request> requests) throws IOException, InterruptedException {
+        send(requests, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
+    }
+
+    private void send(Stream<Request> requests, int underWay, Tally tally) throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
-        var tally = new Tally(isSuccess);
         var progress = new Progress();
+        var seriesByBank = new HashMap<String, Series>();
         try (var http = new ClusterHttp(cluster)) {
-            var parcels = requests.gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
+            requests.gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
                     .flatMap(window -> byBank(window).stream())
-                    .gather(Gatherers.mapConcurrent(2, Parcel::of))
-                    .iterator();
-            while (parcels.hasNext()) {
-                Parcel parcel = parcels.next();
-                sendToOneBank(new BankGateway(cluster, http, parcel.requests.getFirst().bank), parcel, tally);
-                progress.report(() -> tally.sent + " operations sent");
-            }
+                    .takeWhile(_ -> leftOpen == null)
+                    .map(ofBank ->
+                            Parcel.in(seriesByBank.computeIfAbsent(ofBank.getFirst().bank, _ -> new Series()), ofBank))
+                    .gather(Gatherers.mapConcurrent(underWay, parcel -> exchange(cluster, http, parcel)))
+                    .forEach(answered -> {
+                        print(answered, tally);
+                        progress.report(() -> tally.sent + " operations sent");
+                    });
+            if (leftOpen != null)
+                throw new CommandFailure(leftOpen.describe() + "; to go on, repeat the command with --id " + id);
             if (receiptFile != null) saveReceipt(cluster, http, tally, receiptFile);
         }
         if (tally.firstFailure == null) return;
@@ -138,14 +154,14 @@ final class Sending {
         }
     }
 
-    private record Parcel(List<Request> requests, BankGateway.Body body) {
-        static Parcel of(List<Request> requests) {
-            return new Parcel(
-                    requests,
-                    BankGateway.Body.ofOperations(
-                            requests.stream().map(Request::json).toList()));
+    private record Parcel(Series series, int number, List<Request> requests) {
+        static Parcel in(Series series, List<Request> requests) {
+            return new Parcel(series, series.next(), requests);
         }
     }
+
+    /// @param answers none if the requests were not sent
+    private record Answered(List<Request> requests, List<Answer> answers) {}
 
     /// Each bank's keep their order.
     private static Collection<List<Request>> byBank(List<Request> requests) {
@@ -154,39 +170,35 @@ final class Sending {
                 .values();
     }
 
-    private void sendToOneBank(BankGateway gateway, Parcel parcel, Tally tally) throws InterruptedException {
-        List<Request> requests = parcel.requests;
-        List<Answer> answers = exchange(gateway, parcel);
-        if (out == null)
-            out = new CsvOutput(Terminal.out(), "id", "kind", "subject", "status", "reason", "height", "index");
-        for (int i = 0; i < requests.size(); i++) {
-            Request request = requests.get(i);
-            Answer answer = answers.get(i);
-            String kind = Json.text(request.json, "kind");
-            out.row(
-                    Json.text(request.json, "id"),
-                    kind,
-                    request.subject,
-                    answer.status(),
-                    answer.reason(),
-                    answer.height(),
-                    answer.index());
+    private void print(Answered answered, Tally tally) {
+        if (out == null) out = new AnswerTable("id", "kind", "subject");
+        for (int i = 0; i < answered.answers.size(); i++) {
+            Request request = answered.requests.get(i);
+            Answer answer = answered.answers.get(i);
+            out.row(answer, Json.text(request.json, "id"), Json.text(request.json, "kind"), request.subject);
             tally.sent++;
-            if (answer.isCertified()) tally.lastCertified = request;
+            if (answer.status().isCertified()) tally.lastCertified = request;
             if (!tally.isSuccess.test(answer) && tally.failed++ == 0) tally.firstFailure = answer;
-        }
-        for (Answer answer : answers) {
-            if (answer.isOpen())
-                throw new CommandFailure(answer.describe() + "; to go on, repeat the command with --id " + id);
         }
     }
 
-    private List<Answer> exchange(BankGateway gateway, Parcel parcel) throws InterruptedException {
+    private Answered exchange(Cluster cluster, ClusterHttp http, Parcel parcel) {
+        if (leftOpen != null) return new Answered(parcel.requests, List.of());
+        var gateway = new BankGateway(cluster, http, parcel.requests.getFirst().bank);
+        var body = BankGateway.Body.ofOperations(
+                parcel.requests.stream().map(Request::json).toList());
+        List<Answer> answers;
         try {
-            return gateway.send(parcel.body, Duration.ofSeconds(timeoutSeconds));
-        } catch (ClusterHttp.Unanswered e) {
-            return Collections.nCopies(parcel.requests.size(), Answer.uncertified("pending", Causes.describe(e)));
+            answers = gateway.send(body, parcel.series.turnOf(parcel.number), Duration.ofSeconds(timeoutSeconds));
+        } catch (ClusterHttp.Unanswered | InterruptedException e) {
+            answers =
+                    Collections.nCopies(parcel.requests.size(), Answer.uncertified(Status.PENDING, Causes.describe(e)));
         }
+        Optional<Answer> open =
+                answers.stream().filter(answer -> answer.status().isOpen()).findFirst();
+        if (open.isPresent()) leftOpen = open.get();
+        else parcel.series.settle(parcel.number);
+        return new Answered(parcel.requests, answers);
     }
 
     /// A failure here must not read as if nothing had happened.

@@ -3,19 +3,26 @@ package meridian.cli.payment;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.client.Answer;
+import meridian.client.Turn;
+import meridian.gateway.json.OutcomeJson;
+import meridian.protocol.chain.Limits;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// One bank's gateway, through its HTTP API.
 public final class BankGateway {
-    /// The gateway's limit is a little higher. Each request waits for the one before it, so fewer are faster.
-    public static final int MAX_PER_REQUEST = 16_384;
+    /// The gateway's limit is a little higher. This many fill a batch.
+    public static final int MAX_PER_REQUEST = Limits.BATCH_OPERATIONS;
 
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration SLACK = Duration.ofSeconds(10);
@@ -40,17 +47,21 @@ public final class BankGateway {
     }
 
     public List<Answer> send(List<Order> orders, Duration wait) throws InterruptedException {
-        return send(Body.ofTransfers(orders), wait);
+        return send(Body.ofTransfers(orders), null, wait);
     }
 
     /// Returns an answer for each element, once all are certified or `wait` has passed.
     ///
     /// @throws ClusterHttp.Unanswered if the gateway is down, in which case they may still apply
-    public List<Answer> send(Body body, Duration wait) throws InterruptedException {
-        HttpRequest.Builder request = ClusterHttp.request(
-                        gateway, body.path + "?timeout_ms=" + wait.toMillis(), wait.plus(SLACK))
+    public List<Answer> send(Body body, @Nullable Turn turn, Duration wait) throws InterruptedException {
+        String query = "?timeout_ms=" + wait.toMillis();
+        if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
+        HttpRequest.Builder request = ClusterHttp.request(gateway, body.path + query, wait.plus(SLACK))
                 .POST(BodyPublishers.ofByteArray(body.json));
-        List<Answer> answers = Answer.readAll(http.exchange(gateway, request));
+        var answers = new ArrayList<Answer>(body.count);
+        try (JsonParser json = JSON.createParser(http.exchange(gateway, request))) {
+            OutcomeJson.read(json, answers::add);
+        }
         if (answers.size() == body.count) return answers;
         throw new CommandFailure(gateway + " answered " + answers.size() + " of " + body.count + " transfers");
     }

@@ -16,6 +16,8 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.Spellings;
+import meridian.client.Answer;
+import meridian.client.Status;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +77,8 @@ public final class PayCommand implements Subcommand {
         try (var http = new ClusterHttp(cluster)) {
             var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()));
             Answer answer = send(gateway, order);
-            if (answer.isCertified()) Terminal.out().println(describe(order, answer, spellings.currency()));
-            if (answer.isCertified() && receiptFile != null) saveReceipt(gateway, order, answer, receiptFile);
+            if (answer.status().isCertified()) Terminal.out().println(describe(order, answer, spellings.currency()));
+            if (answer.status().isCertified() && receiptFile != null) saveReceipt(gateway, order, answer, receiptFile);
             if (answer.isApplied()) return 0;
             throw new CommandFailure(answer.describe() + ": " + advice(order, answer));
         }
@@ -87,7 +89,7 @@ public final class PayCommand implements Subcommand {
             return gateway.send(List.of(order), Duration.ofSeconds(timeoutSeconds))
                     .getFirst();
         } catch (ClusterHttp.Unanswered e) {
-            return Answer.uncertified("pending", Causes.describe(e));
+            return Answer.uncertified(Status.PENDING, Causes.describe(e));
         }
     }
 
@@ -117,8 +119,9 @@ public final class PayCommand implements Subcommand {
     }
 
     private static String advice(Order order, Answer answer) {
-        if (answer.isPending()) return "it may still apply; to find out, repeat the command with --id " + order.id();
-        if (answer.isOpen()) return "nothing was sent, and it is safe to try again";
-        return answer.status().equals("conflict") ? "this id was used for another transfer" : "no money moved";
+        if (answer.status() == Status.PENDING)
+            return "it may still apply; to find out, repeat the command with --id " + order.id();
+        if (answer.status().isOpen()) return "nothing was sent, and it is safe to try again";
+        return answer.status() == Status.CONFLICT ? "this id was used for another transfer" : "no money moved";
     }
 }

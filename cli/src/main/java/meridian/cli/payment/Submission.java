@@ -17,6 +17,9 @@ import meridian.cli.Causes;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.csv.Spellings;
+import meridian.client.Answer;
+import meridian.client.Status;
+import org.jspecify.annotations.Nullable;
 
 /// Sends a file's transfers: each paying bank's in the file's order, and the banks side by side.
 final class Submission {
@@ -27,9 +30,9 @@ final class Submission {
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     /// Not `refused`: an earlier run of the same file may have sent it.
-    private static final Answer NOT_SENT = Answer.uncertified("pending", "not_sent");
+    static final Answer NOT_SENT = Answer.uncertified(Status.PENDING, "not_sent");
 
-    private static final Answer UNANSWERED = Answer.uncertified("pending", "gateway_unreachable");
+    private static final Answer UNANSWERED = Answer.uncertified(Status.PENDING, "gateway_unreachable");
 
     private final List<Line> lines;
     private final Duration patience;
@@ -45,16 +48,22 @@ final class Submission {
 
     /// An answer for each line, with nothing sent.
     List<Answer> rehearse() {
-        return prefill(Answer.uncertified("valid", ""));
+        return prefill();
     }
 
     /// An answer for each line, whatever fails along the way.
     List<Answer> run(Function<String, BankGateway> gateways) throws InterruptedException {
-        List<Answer> result = prefill(NOT_SENT);
+        List<Answer> result = prefill();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Map<String, List<Integer>> byBank = linesByBank();
-            int chunkSize = Math.min(BankGateway.MAX_PER_REQUEST, MAX_IN_FLIGHT / Math.max(1, byBank.size()));
-            byBank.forEach((bank, numbers) -> threads.execute(() -> sendAll(gateways, bank, numbers, chunkSize)));
+            int inFlight = MAX_IN_FLIGHT / Math.max(1, byBank.size());
+            byBank.forEach((bank, numbers) -> threads.execute(() -> {
+                try {
+                    new OfBank(gateways.apply(bank)).sendAll(numbers, inFlight);
+                } catch (RuntimeException e) {
+                    Terminal.note(bank + ": " + Causes.describe(e));
+                }
+            }));
             threads.shutdown();
             while (!threads.awaitTermination(2, TimeUnit.SECONDS)) {
                 Terminal.note(answered.get() + " of " + lines.size() + " transfers are answered");
@@ -63,10 +72,10 @@ final class Submission {
         return result;
     }
 
-    private List<Answer> prefill(Answer forValid) {
+    private List<Answer> prefill() {
         Arrays.setAll(answers, i -> {
             String whyInvalid = lines.get(i).whyInvalid();
-            return whyInvalid == null ? forValid : Answer.uncertified("invalid", whyInvalid);
+            return whyInvalid == null ? NOT_SENT : Answer.uncertified(Status.INVALID, whyInvalid);
         });
         return Arrays.asList(answers);
     }
@@ -81,53 +90,67 @@ final class Submission {
         return byBank;
     }
 
-    private void sendAll(Function<String, BankGateway> gateways, String bank, List<Integer> numbers, int chunkSize) {
-        try {
-            BankGateway gateway = gateways.apply(bank);
-            var chunks = numbers.stream()
+    private record Chunk(int number, List<Integer> lines) {}
+
+    /// Several chunks are under way at once, and each is sent until none of it is open. The gateway lets none overtake
+    /// another.
+    private final class OfBank {
+        private final BankGateway gateway;
+        private final Series series = new Series();
+        private volatile long progressNanos = System.nanoTime();
+        private volatile @Nullable RuntimeException failure;
+        private volatile boolean isGivenUp;
+
+        OfBank(BankGateway gateway) {
+            this.gateway = gateway;
+        }
+
+        void sendAll(List<Integer> numbers, int inFlight) {
+            int chunkSize = Math.min(BankGateway.MAX_PER_REQUEST, inFlight);
+            numbers.stream()
                     .gather(Gatherers.windowFixed(chunkSize))
-                    .gather(Gatherers.mapConcurrent(2, this::chunkOf))
-                    .iterator();
-            while (chunks.hasNext()) {
-                if (!settle(gateway, chunks.next())) return;
+                    .map(chunk -> new Chunk(series.next(), chunk))
+                    .gather(Gatherers.mapConcurrent(
+                            Math.min(inFlight / chunkSize, Series.MOST_UNDER_WAY), this::settle))
+                    .forEach(answered::addAndGet);
+            if (failure != null) throw failure;
+        }
+
+        /// Returns how many of its transfers have a final answer.
+        private int settle(Chunk chunk) {
+            List<Integer> open = chunk.lines;
+            try {
+                while (!isGivenUp) {
+                    open = attempt(chunk.number, open);
+                    if (open.isEmpty()) break;
+                    if (System.nanoTime() - progressNanos > patience.toNanos()) isGivenUp = true;
+                    else Thread.sleep(PAUSE);
+                }
+            } catch (InterruptedException e) {
+                isGivenUp = true;
+            } catch (RuntimeException e) {
+                failure = e;
+                isGivenUp = true;
             }
-        } catch (InterruptedException | RuntimeException e) {
-            Terminal.note(bank + ": " + Causes.describe(e));
+            if (open.isEmpty()) series.settle(chunk.number);
+            return chunk.lines.size() - open.size();
         }
-    }
 
-    private record Chunk(List<Integer> numbers, BankGateway.Body body) {}
-
-    private Chunk chunkOf(List<Integer> numbers) {
-        return new Chunk(
-                numbers,
-                BankGateway.Body.ofTransfers(
-                        numbers.stream().map(i -> lines.get(i).order()).toList()));
-    }
-
-    /// Sends a chunk until none of it is open, so that the next one cannot overtake it.
-    private boolean settle(BankGateway gateway, Chunk whole) throws InterruptedException {
-        Chunk chunk = whole;
-        long progressNanos = System.nanoTime();
-        while (true) {
-            List<Integer> open = chunk.numbers;
-            List<Answer> got = attempt(gateway, chunk);
+        /// Returns the lines that are still open.
+        private List<Integer> attempt(int number, List<Integer> open) throws InterruptedException {
+            var body = BankGateway.Body.ofTransfers(
+                    open.stream().map(i -> lines.get(i).order()).toList());
+            List<Answer> got;
+            try {
+                got = gateway.send(body, series.turnOf(number), WAIT);
+            } catch (ClusterHttp.Unanswered e) {
+                got = Collections.nCopies(open.size(), UNANSWERED);
+            }
             for (int i = 0; i < open.size(); i++) answers[open.get(i)] = got.get(i);
-            List<Integer> left = open.stream().filter(i -> answers[i].isOpen()).toList();
-            answered.addAndGet(open.size() - left.size());
-            if (left.isEmpty()) return true;
+            List<Integer> left =
+                    open.stream().filter(i -> answers[i].status().isOpen()).toList();
             if (left.size() < open.size()) progressNanos = System.nanoTime();
-            if (System.nanoTime() - progressNanos > patience.toNanos()) return false;
-            chunk = chunkOf(left);
-            Thread.sleep(PAUSE);
-        }
-    }
-
-    private List<Answer> attempt(BankGateway gateway, Chunk chunk) throws InterruptedException {
-        try {
-            return gateway.send(chunk.body, WAIT);
-        } catch (ClusterHttp.Unanswered e) {
-            return Collections.nCopies(chunk.numbers.size(), UNANSWERED);
+            return left;
         }
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -17,8 +18,8 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.OwnNodes;
-import meridian.cli.csv.CsvOutput;
 import meridian.cli.csv.Spellings;
+import meridian.client.Answer;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,11 +72,11 @@ public final class SubmitCommand implements Subcommand {
         List<Answer> answers = dryRun ? submission.rehearse() : send(submission, cluster);
         print(lines, answers);
         if (xml != null && reportFile != null) xml.writeReport(reportFile, answers);
-        if (dryRun || answers.stream().allMatch(Answer::isCertified)) {
+        if (dryRun || answers.stream().allMatch(answer -> answer.status().isCertified())) {
             Terminal.note(summary(answers) + (dryRun ? "; nothing was sent" : ""));
             return 0;
         }
-        boolean isOpen = answers.stream().anyMatch(Answer::isOpen);
+        boolean isOpen = answers.stream().anyMatch(answer -> answer.status().isOpen());
         throw new CommandFailure(summary(answers) + (isOpen ? "; submit the file again to finish it" : ""));
     }
 
@@ -85,26 +86,24 @@ public final class SubmitCommand implements Subcommand {
         }
     }
 
-    private static void print(List<Line> lines, List<Answer> answers) {
-        var csv = new CsvOutput(Terminal.out(), "id", "from", "to", "amount", "status", "reason", "height", "index");
+    private void print(List<Line> lines, List<Answer> answers) {
+        var table = new AnswerTable("id", "from", "to", "amount");
         for (int i = 0; i < lines.size(); i++) {
             Order order = lines.get(i).order();
             Answer answer = answers.get(i);
-            csv.row(
-                    order.id(),
-                    order.from(),
-                    order.to(),
-                    order.amount(),
-                    answer.status(),
-                    answer.reason(),
-                    answer.height(),
-                    answer.index());
+            if (isValid(answer)) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
+            else table.row(answer, order.id(), order.from(), order.to(), order.amount());
         }
     }
 
-    private static String summary(List<Answer> answers) {
+    private boolean isValid(Answer answer) {
+        return dryRun && answer.equals(Submission.NOT_SENT);
+    }
+
+    private String summary(List<Answer> answers) {
         if (answers.isEmpty()) return "The file has no transfers";
-        return answers.stream().collect(groupingBy(Answer::describe, TreeMap::new, counting())).entrySet().stream()
+        Function<Answer, String> kind = answer -> isValid(answer) ? AnswerTable.VALID : answer.describe();
+        return answers.stream().collect(groupingBy(kind, TreeMap::new, counting())).entrySet().stream()
                 .map(group -> group.getValue() + " " + group.getKey())
                 .collect(joining(", "));
     }

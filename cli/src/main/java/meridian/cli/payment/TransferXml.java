@@ -7,10 +7,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
-import meridian.client.Status;
+import meridian.client.Answer;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Obstacle;
@@ -78,16 +77,7 @@ record TransferXml(List<Payment> payments, Spelling spelling) {
     /// Writes the pacs.002, given an answer for each of [#lines].
     void writeReport(Path file, List<Answer> answers) throws IOException {
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-            Pacs002.write(out, payments, i -> payments.get(i).obstacle() == null ? asInSdk(answers.get(i)) : null);
+            Pacs002.write(out, payments, i -> payments.get(i).obstacle() == null ? answers.get(i) : null);
         }
-    }
-
-    private static meridian.client.Answer asInSdk(Answer answer) {
-        return new meridian.client.Answer(
-                Status.valueOf(answer.status().toUpperCase(Locale.ROOT)),
-                answer.reason(),
-                answer.height() == null ? 0 : answer.height(),
-                answer.index() == null ? 0 : answer.index().intValue(),
-                answer.replayed());
     }
 }

@@ -1,6 +1,7 @@
 package meridian.client.core;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import meridian.client.ClientSettings;
 import meridian.protocol.crypto.SignatureScheme;
@@ -15,6 +16,7 @@ import meridian.protocol.roster.Roster;
 /// @param roster says which nodes to ask first: the founding one, or the last that this gateway proved
 /// @param handovers any that are known from the genesis on; the rest come from nodes
 /// @param bank its index in the roster
+/// @param helper hashes and signs large batches beside the loop
 /// @param random used on the loop only. Opening batches take their nonces from it, so no two lives may share a seed
 public record Environment(
         Genesis genesis,
@@ -24,6 +26,7 @@ public record Environment(
         int bank,
         ClientSettings settings,
         Loop loop,
+        Executor helper,
         Network network,
         GatewayStore store,
         RandomGenerator random) {}

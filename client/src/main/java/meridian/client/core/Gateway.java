@@ -16,6 +16,7 @@ import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
 import meridian.client.ReceiptLookup;
+import meridian.client.Turn;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
@@ -29,6 +30,7 @@ import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// One bank's way into the ledger: it submits exactly once, believes only certificates, and never reads backwards.
 ///
@@ -114,7 +116,12 @@ public final class Gateway implements Receiver {
     /// @throws IllegalArgumentException if there are too many, or a linked group is broken; nothing is submitted
     ///     then
     public CompletableFuture<Answers> submit(byte[] packed, Duration timeout) {
-        var submission = Submission.of(packed, deadlineNanos(timeout));
+        return submit(packed, null, timeout);
+    }
+
+    /// The same, for one of several writes that must apply in order and are under way together.
+    public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Duration timeout) {
+        var submission = Submission.of(packed, turn, deadlineNanos(timeout));
         inbox.offer(new Write(engine.tenure, submission));
         return submission.future();
     }

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import meridian.client.ClientSettings;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -55,6 +57,8 @@ final class Outbox {
     private int inFlightBytes;
     private long nextSigningNanos;
     private boolean flushPlanned;
+    private boolean signing;
+    private boolean abandoned;
     private long progressNanos;
     private long landedNanos;
     private long resentNanos;
@@ -141,7 +145,7 @@ final class Outbox {
     void flush() {
         long waitNanos = nextSigningNanos - loop.nanoTime();
         boolean due = !flushPlanned && waitNanos <= 0;
-        for (Parcel next = queued.peek(); next != null && fitsWindow(next); next = queued.peek()) {
+        for (Parcel next = queued.peek(); next != null && !signing && fitsWindow(next); next = queued.peek()) {
             boolean full = queued.size() > 1 || next.count() >= settings.maxBatchOperations();
             if (!due && !(full && next.sizeBytes() >= LARGE_BATCH_BYTES)) {
                 planFlush(waitNanos);
@@ -152,9 +156,7 @@ final class Outbox {
             long intervalNanos =
                     pace.untilTick(pace.intervalNanos(oldestAgeNanos()), settings.batchTick(), loop.wallMillis());
             nextSigningNanos = loop.nanoTime() + intervalNanos;
-            var batch = Batch.after(signedHead, domain, signer, environment.bank(), next.seal(), next.count());
-            signedHead = requireNonNull(signedHead.after(batch));
-            send(next, batch);
+            sign(next);
             if (intervalNanos > 0) planFlush(intervalNanos);
         }
     }
@@ -209,6 +211,7 @@ final class Outbox {
 
     /// Ends this life's signing.
     void abandon() {
+        abandoned = true;
         queued.clear();
         queuedOperations = 0;
     }
@@ -247,6 +250,31 @@ final class Outbox {
         if (flushPlanned) return;
         flushPlanned = true;
         inbox.restFor(waitNanos, () -> flushPlanned = false);
+    }
+
+    /// Hashing is a quarter of a busy loop's work, so a large batch is signed beside it, and the next waits for that.
+    private void sign(Parcel parcel) {
+        ChainHead head = signedHead;
+        byte[] operations = parcel.seal();
+        int count = parcel.count();
+        Supplier<Batch> work = () -> Batch.after(head, domain, signer, environment.bank(), operations, count);
+        if (operations.length < LARGE_BATCH_BYTES) {
+            extend(parcel, work.get());
+            return;
+        }
+        signing = true;
+        var batch = CompletableFuture.supplyAsync(work, environment.helper());
+        var _ = batch.whenComplete((_, _) -> loop.post(() -> {
+            signing = false;
+            if (abandoned) return;
+            extend(parcel, batch.join());
+            flush();
+        }));
+    }
+
+    private void extend(Parcel parcel, Batch batch) {
+        signedHead = requireNonNull(signedHead.after(batch));
+        send(parcel, batch);
     }
 
     private void send(Parcel parcel, Batch batch) {

@@ -5,11 +5,13 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answers;
 import meridian.client.Status;
+import meridian.client.Turn;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /// One call's operations and their answers so far. It belongs to the loop until its future completes, and never
 /// changes after that.
@@ -23,9 +25,12 @@ final class Submission implements Answers {
     private final boolean[] replays;
     private final boolean[] firstAttempts;
     private final byte[] operations;
+    private final @Nullable Turn turn;
     private int unanswered;
+    private boolean hasOpenAnswer;
 
-    private Submission(byte[] operations, int count, long deadlineNanos) {
+    private Submission(byte[] operations, int count, @Nullable Turn turn, long deadlineNanos) {
+        this.turn = turn;
         this.operations = operations;
         this.deadlineNanos = deadlineNanos;
         statuses = new Status[count];
@@ -38,7 +43,7 @@ final class Submission implements Answers {
     }
 
     /// Checks on the caller's thread that the operations can be put into batches.
-    static Submission of(byte[] operations, long deadlineNanos) {
+    static Submission of(byte[] operations, @Nullable Turn turn, long deadlineNanos) {
         int count = 0;
         int groupCount = 0;
         int groupStart = 0;
@@ -57,7 +62,7 @@ final class Submission implements Answers {
         } catch (MalformedException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
-        return new Submission(operations, count, deadlineNanos);
+        return new Submission(operations, count, turn, deadlineNanos);
     }
 
     CompletableFuture<Answers> future() {
@@ -70,6 +75,16 @@ final class Submission implements Answers {
 
     long deadlineNanos() {
         return deadlineNanos;
+    }
+
+    @Nullable
+    Turn turn() {
+        return turn;
+    }
+
+    /// Whether its caller is told to send some of it again.
+    boolean hasOpenAnswer() {
+        return hasOpenAnswer;
     }
 
     boolean isAnswered(int position) {
@@ -98,6 +113,7 @@ final class Submission implements Answers {
         if (isAnswered(position)) return;
         statuses[position] = status;
         reasons[position] = reason;
+        hasOpenAnswer |= status.isOpen();
         unanswered--;
     }
 

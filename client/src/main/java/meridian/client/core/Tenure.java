@@ -6,6 +6,7 @@ import static meridian.client.GatewayState.SUPERSEDED;
 import static meridian.client.GatewayState.WRITING;
 
 import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import meridian.client.Answer;
@@ -58,6 +59,7 @@ final class Tenure implements BankChain.Listener {
     private Signer signer;
     private GatewayState state;
     private Outbox outbox;
+    private Turns turns = new Turns();
     private @Nullable Hash opening;
 
     Tenure(
@@ -169,6 +171,7 @@ final class Tenure implements BankChain.Listener {
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
         if (state != WRITING || outbox.oldest() == null) chain.catchUp();
         outbox.ids().trim();
+        turns.forgetDepartedCallers();
     }
 
     /// These members have just connected, or joined the committee.
@@ -246,13 +249,31 @@ final class Tenure implements BankChain.Listener {
         }
     }
 
+    /// Admits a submission, and then those that waited for their turn behind it.
     private void admit(Submission submission) {
+        List<Submission> next = admitInTurn(submission);
+        if (next.isEmpty()) return;
+        var due = new ArrayDeque<>(next);
+        while (!due.isEmpty() && state == WRITING) {
+            Submission follower = due.remove();
+            due.addAll(admitInTurn(follower));
+            callers.update(follower);
+        }
+    }
+
+    /// One whose turn has not come waits, unless nothing new is accepted anyway.
+    private List<Submission> admitInTurn(Submission submission) {
+        Denial denial = denial();
+        boolean isItsTurn = turns.hasCome(submission);
         try {
-            Admission.admit(environment.store(), outbox, submission, denial());
+            if (isItsTurn || denial != null) Admission.admit(environment.store(), outbox, submission, denial);
+            else turns.await(submission);
+            if (isItsTurn) return turns.passed(submission);
         } catch (DamagedIndexException e) {
             indexFailed(e);
             if (state != OPENING) submission.leaveRestPending(Reasons.NOT_THE_WRITER);
         }
+        return List.of();
     }
 
     private @Nullable Denial denial() {
@@ -311,6 +332,7 @@ final class Tenure implements BankChain.Listener {
     private void enter(GatewayState next) {
         outbox.abandon();
         outbox = new Outbox(environment, inbox, nodes, signer);
+        turns = new Turns();
         opening = null;
         state = next;
         listener.stateChanged();

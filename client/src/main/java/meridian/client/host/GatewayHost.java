@@ -2,22 +2,28 @@ package meridian.client.host;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
 import meridian.transport.network.NetworkThreads;
 
 /// The threads and caches that the gateways of one process share. Make one, and [#open] each bank's gateway on it.
 public final class GatewayHost implements AutoCloseable {
+    private static final int SIGNING_THREADS = 3;
+
     private final RocksResources resources = new RocksResources();
     private final NetworkThreads threads = new NetworkThreads();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
+    private final ExecutorService signers = Executors.newFixedThreadPool(
+            SIGNING_THREADS, Thread.ofPlatform().name("signer-", 1).daemon().factory());
     private final List<HostedGateway> gateways = new ArrayList<>();
 
     /// Starts a gateway. It takes calls at once, and they wait for its opening.
     ///
     /// @throws meridian.transport.process.StartupException if its data folder is in use, unusable or someone else's
     public HostedGateway open(GatewayConfig config) {
-        var gateway = new HostedGateway(config, resources, threads, signatures);
+        var gateway = new HostedGateway(config, resources, threads, signatures, signers);
         synchronized (gateways) {
             gateways.add(gateway);
         }
@@ -30,6 +36,7 @@ public final class GatewayHost implements AutoCloseable {
         synchronized (gateways) {
             gateways.forEach(HostedGateway::close);
         }
+        signers.close();
         threads.close();
         resources.close();
     }

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import meridian.client.GatewayState;
 import meridian.client.core.Environment;
@@ -41,7 +42,12 @@ public final class HostedGateway implements AutoCloseable {
     private PublicKey gatewayKey;
     private boolean closed;
 
-    HostedGateway(GatewayConfig config, RocksResources resources, NetworkThreads threads, SignatureScheme scheme) {
+    HostedGateway(
+            GatewayConfig config,
+            RocksResources resources,
+            NetworkThreads threads,
+            SignatureScheme scheme,
+            Executor signers) {
         var genesis = config.genesis();
         int bank = config.bank();
         data = config.data();
@@ -60,6 +66,7 @@ public final class HostedGateway implements AutoCloseable {
                 bank,
                 config.settings(),
                 loop,
+                signers,
                 new CurrentNetwork(),
                 store,
                 new SecureRandom());

@@ -2,8 +2,10 @@ package meridian.gateway.api;
 
 import java.time.Duration;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import meridian.client.Turn;
 import meridian.client.core.Gateway;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
@@ -11,12 +13,14 @@ import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Spelling;
 import meridian.transport.http.Request;
 import meridian.transport.http.Response;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One request, and the bank that it acts for.
 record Call(Tenant tenant, Request request) {
     static final Set<String> READ_PARAMETERS = Set.of("min_height", "timeout_ms");
     static final Set<String> WRITE_PARAMETERS = Set.of("receipts", "timeout_ms");
+    static final Set<String> ARRAY_PARAMETERS = Set.of("receipts", "timeout_ms", "label", "after");
 
     private static final long WRITE_MILLIS = 10_000;
     private static final long READ_MILLIS = 2_000;
@@ -52,6 +56,15 @@ record Call(Tenant tenant, Request request) {
 
     Duration writeTimeout() {
         return Duration.ofMillis(request.queryNumber("timeout_ms", WRITE_MILLIS, MAX_MILLIS));
+    }
+
+    @Nullable
+    Turn turn() {
+        String label = request.query("label");
+        String after = request.query("after");
+        if (label == null && after == null) return null;
+        return new Turn(
+                label == null ? UUID.randomUUID() : Vocabulary.id(label), after == null ? null : Vocabulary.id(after));
     }
 
     /// Builds the response on the connection's thread. The SDK's futures complete on the bank's one loop, which must

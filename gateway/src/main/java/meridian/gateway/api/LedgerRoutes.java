@@ -11,7 +11,7 @@ final class LedgerRoutes {
     private LedgerRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/operations", Call.WRITE_PARAMETERS, Outcomes.submitting(OperationForm.ANY));
+        api.add("POST", "/v1/operations", Call.ARRAY_PARAMETERS, Outcomes.submitting(OperationForm.ANY));
         api.add("GET", "/v1/ledger", Call.READ_PARAMETERS, LedgerRoutes::facts);
     }
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Turn;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.OrderForm;
 import meridian.gateway.json.Orders;
@@ -46,6 +47,7 @@ final class Outcomes {
     static CompletionStage<Response> submit(Call call, Orders orders) {
         // Parameters are read first, since a refusal must mean that nothing was sent.
         Duration timeout = call.writeTimeout();
+        Turn turn = call.turn();
         boolean withReceipts = call.request().queryFlag("receipts");
         call.tenant().countInvalid(orders.all().size() - orders.valid().count());
         Invalid invalid = orders.isArray() ? null : orders.all().getFirst().invalid();
@@ -54,7 +56,7 @@ final class Outcomes {
                     invalid(orders.all().getFirst().id(), invalid));
         long startNanos = System.nanoTime();
         return call.gateway()
-                .submit(orders.valid().packed(), timeout)
+                .submit(orders.valid().packed(), turn, timeout)
                 .thenComposeAsync(
                         answers -> {
                             call.tenant().countAnswers(answers, startNanos);

@@ -17,7 +17,7 @@ final class TransferRoutes {
     private TransferRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/transfers", Call.WRITE_PARAMETERS, Outcomes.submitting(OrderForm.TRANSFER));
+        api.add("POST", "/v1/transfers", Call.ARRAY_PARAMETERS, Outcomes.submitting(OrderForm.TRANSFER));
         api.add("GET", "/v1/transfers/{id}", Call.READ_PARAMETERS, TransferRoutes::lookUp);
         api.add("GET", "/v1/transfers/{id}/receipt", Call.READ_PARAMETERS, TransferRoutes::receipt);
         api.add("POST", "/v1/transfers/{id}/cancel", Call.WRITE_PARAMETERS, TransferRoutes::cancel);

@@ -1,10 +1,13 @@
 package meridian.gateway.json;
 
+import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /// Writes the fields of an outcome into an object that the caller opens and closes. Every outcome has all six, with
 /// `null` for those that do not apply.
@@ -29,6 +32,34 @@ public final class OutcomeJson {
     public static void writeFields(JsonGenerator json, @Nullable String id, Invalid invalid) {
         writeFields(json, id, Answer.uncertified(Status.INVALID, invalid.reason()));
         json.writeStringProperty("message", invalid.explanation());
+    }
+
+    /// Reads one outcome or an array of them. A tree of each would take longer to build than the ledger takes to apply
+    /// it. An object with no status, such as an error, reads as pending.
+    public static void read(JsonParser json, Consumer<Answer> answers) {
+        for (JsonToken token; (token = json.nextToken()) != null; ) {
+            if (token == JsonToken.START_OBJECT) answers.accept(readFields(json));
+        }
+    }
+
+    private static Answer readFields(JsonParser json) {
+        Status status = Status.PENDING;
+        String reason = "";
+        long height = 0;
+        int index = 0;
+        boolean replayed = false;
+        for (String field; (field = json.nextName()) != null; ) {
+            if (json.nextToken() == JsonToken.VALUE_NULL) continue;
+            switch (field) {
+                case "status" -> status = Status.labelled(json.getString());
+                case "reason" -> reason = json.getString().intern();
+                case "height" -> height = json.getLongValue();
+                case "index" -> index = json.getIntValue();
+                case "replayed" -> replayed = json.getBooleanValue();
+                default -> json.skipChildren();
+            }
+        }
+        return new Answer(status, reason, height, index, replayed);
     }
 
     /// The HTTP status of a request for this one outcome.

@@ -18,6 +18,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/After"
       requestBody:
         required: true
         description: At most 8 MiB.
@@ -104,6 +106,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/After"
       requestBody:
         required: true
         content:
@@ -305,6 +309,18 @@ components:
       in: query
       description: How long to wait. The default is 10,000 for a write and 2,000 for a read.
       schema: { type: integer, minimum: 0, maximum: 600000 }
+    Label:
+      name: label
+      in: query
+      description: Names this request for another's `after`. Keep it when sending the request again.
+      schema: { type: string, format: uuid }
+    After:
+      name: after
+      in: query
+      description: |
+        Waits until the gateway has accepted all of the request with this label, so that the two apply in order. Leave
+        it out once all earlier requests have final answers.
+      schema: { type: string, format: uuid }
     Receipts:
       name: receipts
       in: query

@@ -19,6 +19,7 @@ import meridian.client.Lookup;
 import meridian.client.Reasons;
 import meridian.client.ReceiptLookup;
 import meridian.client.Status;
+import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.Environment;
 import meridian.client.core.Gateway;
@@ -28,6 +29,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.roster.Roster;
@@ -161,6 +163,17 @@ public final class SimGateway extends Host {
         });
     }
 
+    public CompletableFuture<Answer> submit(Operation operation, Turn turn, Duration timeout) {
+        var answered = new CompletableFuture<Answer>();
+        Consumer<Answer> check = world.checker().banks().submitted(bank, name(), operation);
+        call(gateway -> gateway.submit(Operations.pack(bank, List.of(operation)), turn, timeout), answers -> {
+            Answer answer = answers == null ? NO_ANSWER : answers.get(0);
+            check.accept(answer);
+            answered.complete(answer);
+        });
+        return answered;
+    }
+
     void takeOver() {
         spare = false;
         note("takes over");
@@ -196,6 +209,7 @@ public final class SimGateway extends Host {
                 bank,
                 world.tuning().client().withSpare(spare),
                 life.loop("gateway"),
+                life.loop("signer")::post,
                 new CurrentConnections(),
                 index,
                 machine.dice().fork());

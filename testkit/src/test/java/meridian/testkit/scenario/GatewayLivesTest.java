@@ -192,6 +192,22 @@ class GatewayLivesTest {
     }
 
     @Test
+    void aNewLifeAtAnyMomentOfALargeBatchNeverPaysItTwice() {
+        int payments = 0;
+        for (long nanos = 1000; nanos < 50_000_000; nanos *= 4) {
+            var declined = Stream.generate(() -> new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 5000));
+            var transfers = Stream.concat(
+                    declined.limit(500), Stream.of(new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 1)));
+            List<Payment> large = bank.submit(transfers.toList());
+            consortium.runFor(ofNanos(nanos));
+            bank.switchTo(bank.gateway());
+            consortium.awaitCertificate(large.getLast());
+            payments++;
+        }
+        assertEquals(payments, paidToBob());
+    }
+
+    @Test
     void aSpareTakesOverAndKnowsEveryId() {
         SimGateway old = bank.gateway();
         SimGateway spare = bank.addSpare();

@@ -10,11 +10,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.ClientSettings;
+import meridian.client.GatewayState;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.client.Turn;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.Operation;
@@ -53,6 +56,55 @@ class GatewayWritesTest {
         assertFalse(first.replayed());
         assertEquals(new Answer(Status.APPLIED, "", first.height(), first.index(), true), send(payment.operation()));
         assertEquals(40, alice.certifiedBalance());
+    }
+
+    @Test
+    void aWriteThatArrivesEarlyWaitsForTheOneBeforeIt() {
+        var second = sendInTurn(1, 2, 60);
+        consortium.runFor(ofMillis(300));
+        assertEquals(0, bob.certifiedBalance());
+        var first = sendInTurn(0, 1, 70);
+        consortium.await("both", () -> first.isDone() && second.isDone());
+
+        assertEquals(Status.APPLIED, first.join().status());
+        assertEquals(Status.DECLINED, second.join().status());
+    }
+
+    @Test
+    void aWriteNeverOvertakesOneThatWasRefused() {
+        List<Payment> crowd = bank.submit(
+                Stream.generate(() -> transfer(bank.newId(), 1000)).limit(40).toList());
+        var refused = sendInTurn(0, 1, 70);
+        consortium.within(ofSeconds(5)).awaitAnswers(crowd);
+        assertEquals(Status.REFUSED, refused.join().status());
+
+        var second = sendInTurn(1, 2, 60);
+        consortium.await("its timeout", second::isDone);
+        assertEquals(Status.PENDING, second.join().status());
+        assertEquals(0, bob.certifiedBalance());
+    }
+
+    @Test
+    void aWriteNeverOvertakesOneThatANewLifeHasVoided() {
+        var loss = consortium.network().drop(envelope -> envelope.carries(ClientMessage.Submit.class));
+        var voided = sendInTurn(0, 1, 70);
+        consortium.runFor(ofMillis(800));
+        var second = sendInTurn(1, 2, 60);
+        consortium.await("the first one's timeout", voided::isDone);
+        bank.switchTo(bank.gateway());
+        consortium.runFor(ofMillis(10));
+        loss.end();
+        consortium.await("the second one's timeout", second::isDone);
+
+        assertEquals(GatewayState.WRITING, bank.gateway().core().status().state());
+        assertEquals(Status.PENDING, second.join().status());
+        assertEquals(0, bob.certifiedBalance());
+    }
+
+    /// @param after zero for none
+    private CompletableFuture<Answer> sendInTurn(int after, int label, long amount) {
+        var turn = new Turn(new UUID(0, label), after == 0 ? null : new UUID(0, after));
+        return bank.gateway().submit(transfer(bank.newId(), amount), turn, ofSeconds(1));
     }
 
     @Test

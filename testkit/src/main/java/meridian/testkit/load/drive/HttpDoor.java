@@ -15,11 +15,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import java.io.InputStream;
 import java.net.URI;
-import java.util.Locale;
 import java.util.UUID;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.csv.Spellings;
-import meridian.client.Status;
+import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
@@ -28,7 +27,6 @@ import meridian.testkit.load.traffic.TransferFields;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -116,27 +114,8 @@ final class HttpDoor implements Door {
     private static void readOutcomes(FullHttpResponse response, Reply reply) {
         InputStream content = new ByteBufInputStream(response.content());
         try (JsonParser json = JsonMapper.shared().createParser(content)) {
-            for (JsonToken token; (token = json.nextToken()) != null; ) {
-                if (token == JsonToken.START_OBJECT) readOutcome(json, reply);
-            }
+            OutcomeJson.read(
+                    json, answer -> reply.add(answer.status(), answer.reason(), answer.height(), answer.index()));
         }
-    }
-
-    private static void readOutcome(JsonParser json, Reply reply) {
-        Status status = Status.PENDING;
-        String reason = "";
-        long height = 0;
-        int index = 0;
-        for (String field; (field = json.nextName()) != null; ) {
-            json.nextToken();
-            switch (field) {
-                case "status" -> status = Status.valueOf(json.getString().toUpperCase(Locale.ROOT));
-                case "reason" -> reason = json.getValueAsString("");
-                case "height" -> height = json.getValueAsLong();
-                case "index" -> index = json.getValueAsInt();
-                default -> json.skipChildren();
-            }
-        }
-        reply.add(status, reason, height, index);
     }
 }
