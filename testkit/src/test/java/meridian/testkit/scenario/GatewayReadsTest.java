@@ -155,6 +155,8 @@ class GatewayReadsTest {
 
     @Test
     void aFloodOfReadsWaitsAtTheGatewayAndIsAllAnswered() {
+        // Service can begin before the followers follow, and until then they decline every read.
+        consortium.nodes().forEach(consortium::awaitCaughtUp);
         var askedFor = new AtomicInteger();
         consortium.network().alter(envelope -> {
             if (envelope.message() instanceof ClientMessage.Query query
