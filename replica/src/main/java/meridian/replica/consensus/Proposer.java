@@ -25,6 +25,9 @@ final class Proposer {
 
     private static final long CAUTION_NANOS = Duration.ofSeconds(3).toNanos();
 
+    private static final int BURST_BATCHES = 16;
+    private static final long BURST_SPACING_NANOS = Duration.ofMillis(50).toNanos();
+
     private final Shared shared;
     private final Seat seat;
     private final FairSelector selector;
@@ -40,6 +43,9 @@ final class Proposer {
     private boolean scheduled;
     private long proposedNanos;
     private long intervalNanos;
+    private boolean isIdle;
+    private long batchesSinceIdle;
+    private long busySinceNanos;
 
     /// The guard has made the claim to lead durable.
     Proposer(Shared shared, Shortcuts shortcuts, Voter voter, Hash start) {
@@ -69,9 +75,12 @@ final class Proposer {
     }
 
     private void schedule() {
-        if (scheduled) return;
+        if (!scheduled) proposeAfter(Math.max(0, untilIntervalEndsNanos()));
+    }
+
+    private void proposeAfter(long delayNanos) {
         scheduled = true;
-        seat.after(Math.max(0, untilIntervalEndsNanos()), () -> {
+        seat.after(delayNanos, () -> {
             scheduled = false;
             propose();
         });
@@ -107,8 +116,11 @@ final class Proposer {
                         >= shared.settings().idleInterval().toNanos();
         if (batches.isEmpty() && acts.isEmpty() && !due) {
             if (room > 0) shared.arrivals().awaitNext();
+            isIdle = room > 0;
             return;
         }
+        if (isIdle && awaitsRestOfBurst()) return;
+        batchesSinceIdle += batches.size();
         long timeMillis = Math.max(path.timeMillis(), timeToStampMillis());
         Block block = Block.of(seat.epoch(), view, tipHeight + 1, tip, timeMillis, batches, acts);
         boolean full = block.sizeBytes() >= BUDGET_BYTES || batches.size() == Limits.BLOCK_BATCHES;
@@ -116,6 +128,17 @@ final class Proposer {
         pace.proposed(block.height(), startedNanos, block.sizeBytes(), full || block.sizeBytes() >= room);
         shortcuts.busy(isBusy(inFlight.bytes() + block.sizeBytes()));
         publish(block, startedNanos);
+    }
+
+    /// Gateways that sign on a tick send in bursts. The first batch would get a block of its own, and
+    /// the rest would wait an interval anyway. So after a spell like that, the first waits with them.
+    private boolean awaitsRestOfBurst() {
+        boolean wasBurst = batchesSinceIdle >= BURST_BATCHES && seat.now() - busySinceNanos < BURST_SPACING_NANOS;
+        isIdle = false;
+        batchesSinceIdle = 0;
+        busySinceNanos = seat.now();
+        if (wasBurst) proposeAfter(shared.settings().blockInterval().toNanos());
+        return wasBurst;
     }
 
     private boolean isBusy(long inFlightBytes) {
