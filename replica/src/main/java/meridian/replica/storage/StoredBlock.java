@@ -160,7 +160,7 @@ public record StoredBlock(
 
     @Override
     public byte[] encoded() {
-        var out = new Writer(block.sizeBytes() * 5 / 4 + 2048);
+        var out = new Writer(block.sizeBytes() * 3 / 2 + 2048);
         write(out);
         return out.toBytes();
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -184,6 +185,34 @@ class ExecutionTest {
             for (int i = 0; i < snapshot.balanceChunks(); i++)
                 assertTrue(snapshot.manifest().isChunk(i, snapshot.takeChunk(i)));
         }
+    }
+
+    @Test
+    void largeBlocksOfEveryKindOfOperationGiveTheSameResultsOnManyThreads() {
+        var balances = OpeningBalances.generated(7, 140_000, 1000);
+        Parallel cores = (parts, part) -> IntStream.range(0, parts).parallel().forEach(part);
+        var busy = new Workbench(3, 7, balances, Parameters.defaults(), cores.helpedBy(ForkJoinPool.commonPool()));
+        Ledger replayed = Ledger.open(busy.genesis(), Workbench.SCHEME, balances, Parallel.ONE_THREAD);
+        replayed.execute(busy.openings().block());
+        var random = new SplittableRandom(3);
+        var traffic = new RandomOperations(random, 7, 20_000, 200, () -> 1);
+        int unrooted = 0;
+        for (int height = 2; height <= 40; height++) {
+            busy.pass(random.nextInt(20));
+            var batches = new ArrayList<Batch>();
+            for (int bank = 0; bank < 7; bank++) {
+                var operations = new ArrayList<Operation>();
+                while (operations.size() < 400) operations.addAll(traffic.next(bank, busy.timeMs()));
+                batches.add(busy.batch(bank, operations));
+            }
+            ExecutedBlock block = busy.execute(batches);
+            assertEquals(
+                    block.results(),
+                    replayed.replay(block.block(), block.commit()).results());
+            assertTrue(replayed.checkStateRoot(), "height " + height);
+            if (!replayed.isRooted()) unrooted++;
+        }
+        assertTrue(unrooted > 20);
     }
 
     @Test
