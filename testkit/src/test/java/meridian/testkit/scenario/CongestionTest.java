@@ -120,7 +120,7 @@ class CongestionTest {
     void aBankThatRevokesItsKeyInMidStreamCannotFrameTheLeader() {
         congest();
         Bank bank = consortium.roster().bank(giant.bank());
-        consortium
+        var leaderLearnsLast = consortium
                 .network()
                 .delay(envelope -> envelope.isTo(leader) && Plots.isVote(envelope, Vote.Kind.FINALIZE), ofMillis(100));
 
@@ -131,7 +131,9 @@ class CongestionTest {
                 List.of(bank));
         consortium.runFor(ofMillis(10));
         Stream.generate(this::nextBatch).limit(8).forEach(batch -> giant.submit(batch, consortium.members()));
-        consortium.runFor(ofSeconds(1));
+        consortium.runFor(ofMillis(200));
+        leaderLearnsLast.end();
+        consortium.runFor(ofSeconds(3));
 
         assertEquals(1, consortium.view());
     }

@@ -55,7 +55,7 @@ public final class Ceremony {
 
         SimNode planner = nodes().stream()
                 .filter(node -> consortium.checker().trusts(node.name()))
-                .max(Comparator.comparingLong(SimNode::height))
+                .max(Comparator.comparingLong(Ceremony::newestBlock))
                 .orElseThrow();
         Plan plan = planner.whileStopped(stopped -> new Rehearsal(stopped, nowMillis).plan(reports, List.of()));
         CERTIFIED_IS_TRUE.require(
@@ -71,6 +71,12 @@ public final class Ceremony {
         nodes().forEach(Host::start);
         consortium.banks().forEach(bank -> bank.gateway().start());
         return true;
+    }
+
+    /// A node that has fetched a state and no block since refuses to plan, and says to name another.
+    private static long newestBlock(SimNode node) {
+        var newest = node.replica().follower().blocks().holdings().newest();
+        return newest == null ? 0 : newest.statement().height();
     }
 
     private Report.Signed report(Bank bank) {
