@@ -103,6 +103,8 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
                         cluster.processes().stream().map(cluster::folderOf),
                         banks.stream().map(bank -> cluster.dir().resolve(Cluster.BANKS, bank)))
                 .toList());
+        String kinds = "[gateway.key, governance.key, identity.key, payment.key, token, voting.key]";
+        recorder.expect(Promise.SECRETS_KEPT, "the secrets to look for", kinds, "" + secrets.kinds());
         for (Entry process : cluster.processes()) {
             String shown = "" + secrets.shownIn(cluster.logOf(process));
             recorder.expect(Promise.SECRETS_KEPT, "the secrets in the log of " + process, "[]", shown);

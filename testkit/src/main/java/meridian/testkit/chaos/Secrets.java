@@ -1,6 +1,7 @@
 package meridian.testkit.chaos;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import meridian.protocol.crypto.SignatureScheme;
 
 /// The keys and tokens that a cluster's folder holds, to look for in its logs.
@@ -29,6 +32,11 @@ final class Secrets {
                     HexFormat.of().formatHex(Files.readAllBytes(votingKey), 1, 1 + SignatureScheme.SEED_BYTES),
                     votingKey);
         }
+    }
+
+    /// The names of the files that it found, so that a search for nothing cannot pass.
+    SortedSet<String> kinds() {
+        return files.values().stream().map(file -> "" + file.getFileName()).collect(toCollection(TreeSet::new));
     }
 
     /// The files whose secret the log shows.
