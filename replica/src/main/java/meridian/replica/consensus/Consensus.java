@@ -193,7 +193,16 @@ public final class Consensus {
         tree.certified(commit.height());
         finalizer.reach(commit.block(), commit.height());
         voter.prune();
+        releaseBatches(commit);
         if (proposer != null) proposer.certified(commit.height());
+    }
+
+    /// A gateway sends on as soon as it has a certificate. If this node's pool waited for its own execution, then it
+    /// would overflow while that lags, and as leader it would starve the largest banks.
+    private void releaseBatches(Commit certified) {
+        if (certified.height() <= tree.root().height()) return;
+        around.batches()
+                .ordered(tree.pathTo(certified.block(), certified.height()).heads());
     }
 
     public void disconnected(Peer.Node peer) {

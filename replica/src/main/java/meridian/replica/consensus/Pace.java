@@ -56,8 +56,8 @@ final class Pace {
             quickestNanos = Math.min(quickestNanos, tookNanos);
             long lateNanos = Math.clamp(tookNanos - networkNanos(), 0, BLOCKS_PER_DELAY * MAX_INTERVAL_NANOS);
             delayNanos += (lateNanos - delayNanos) / 16;
-            if (block.limited()) resize(block.bytes(), lateNanos);
-            else if (windowBytes < OPEN_WINDOW_BYTES) resize(block.bytes(), 0);
+            if (block.limited()) steer(block.bytes(), lateNanos);
+            else if (windowBytes < OPEN_WINDOW_BYTES) windowBytes += block.bytes() / 4;
         }
     }
 
@@ -66,10 +66,11 @@ final class Pace {
         return Math.clamp(quickestNanos, 2 * patience.roundTripNanos(), 5 * patience.roundTripNanos() / 2);
     }
 
-    /// One window's worth of blocks changes the window by at most a quarter.
-    private void resize(int blockBytes, long lateNanos) {
+    /// One window's worth of blocks changes the window by at most a sixteenth. So a hiccup passes through the open
+    /// window, where all banks share its wait, and only a lasting backlog is left to the banks that cause it.
+    private void steer(int blockBytes, long lateNanos) {
         long spareNanos = Math.max(TARGET_DELAY_NANOS - lateNanos, -TARGET_DELAY_NANOS);
-        long changeBytes = blockBytes * spareNanos / TARGET_DELAY_NANOS / 4;
+        long changeBytes = blockBytes * spareNanos / TARGET_DELAY_NANOS / 16;
         windowBytes = Math.clamp(windowBytes + changeBytes, InFlight.ASSURED_BYTES, MAX_WINDOW_BYTES);
     }
 }

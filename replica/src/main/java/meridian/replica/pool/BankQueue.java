@@ -21,7 +21,7 @@ final class BankQueue {
     private final Map<Hash, Pooled> byPredecessor = new HashMap<>();
     private final Map<Hash, Pooled> openingsByPredecessor = new HashMap<>();
     private final Map<Hash, Pooled> allBanks;
-    private ChainHead executed = ChainHead.EMPTY;
+    private ChainHead ordered = ChainHead.EMPTY;
     private ChainHead reached = ChainHead.EMPTY;
     private int bytes;
     private volatile boolean full;
@@ -66,7 +66,7 @@ final class BankQueue {
         return null;
     }
 
-    /// The sequence up to which the executed chain goes on here without a gap.
+    /// The sequence up to which the chain goes on here without a gap.
     long reach() {
         for (Pooled next; (next = byPredecessor.get(reached.batch())) != null; ) {
             ChainHead after = reached.after(next.batch());
@@ -76,10 +76,10 @@ final class BankQueue {
         return reached.sequence();
     }
 
-    void executed(ChainHead head) {
-        if (head.equals(executed)) return;
-        boolean reopened = !head.opening().equals(executed.opening());
-        executed = head;
+    void ordered(ChainHead head) {
+        if (head.equals(ordered)) return;
+        boolean reopened = !head.opening().equals(ordered.opening());
+        ordered = head;
         if (reopened || head.sequence() >= reached.sequence()) reached = head;
         if (reopened) removeIf(pooled -> isSpent(pooled.batch()));
         else removeOldestWhile(pooled -> isSpent(pooled.batch()));
@@ -99,8 +99,8 @@ final class BankQueue {
 
     private boolean isSpent(Batch batch) {
         return batch.header().isOpening()
-                ? batch.hash().equals(executed.opening())
-                : batch.header().sequence() <= executed.sequence();
+                ? batch.hash().equals(ordered.opening())
+                : batch.header().sequence() <= ordered.sequence();
     }
 
     private void remove(Pooled pooled) {

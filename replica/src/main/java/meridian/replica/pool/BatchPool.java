@@ -11,7 +11,8 @@ import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
-/// The batches that banks have sent and that are not executed yet, bounded for each bank. Confined to the ordering
+/// The batches that banks have sent and that are neither executed nor certified yet, bounded for each bank. Confined to
+/// the ordering
 /// loop, except where a method says otherwise.
 public final class BatchPool {
     private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
@@ -39,14 +40,14 @@ public final class BatchPool {
         return queue(bank).next(head);
     }
 
-    /// For each bank, the sequence up to which its executed chain goes on here without a gap.
+    /// For each bank, the sequence up to which its chain goes on here without a gap.
     public List<Long> reach(int banks) {
         return IntStream.range(0, banks).mapToObj(bank -> queue(bank).reach()).toList();
     }
 
     /// Drops the batches whose positions are taken.
-    public void executed(Heads heads) {
-        for (int bank = 0; bank < heads.byBank().size(); bank++) queue(bank).executed(heads.of(bank));
+    public void ordered(Heads heads) {
+        for (int bank = 0; bank < heads.byBank().size(); bank++) queue(bank).ordered(heads.of(bank));
     }
 
     public void dropArrivedBefore(long nanos) {

@@ -238,7 +238,7 @@ public final class Ordering implements Part {
     private void follow(Standing next) {
         boolean rosterChanged = standing == null || !standing.roster().equals(next.roster());
         standing = next;
-        batches.executed(new Heads(next.heads()));
+        batches.ordered(new Heads(next.heads()));
         if (!rosterChanged) return;
         batches.retain(next::mayPay);
         intake.follow(next.roster());

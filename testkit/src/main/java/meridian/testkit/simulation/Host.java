@@ -113,6 +113,12 @@ public abstract class Host implements Named {
         machine.setTaskCost(taskCost);
     }
 
+    /// Keeps one of its threads busy, while the others run on.
+    public void holdUp(String loop, Duration span) {
+        note("has its " + loop + " loop held up for " + span);
+        process().holdUp(loop, span.toNanos());
+    }
+
     public void restoreSpeed() {
         machine.restoreSpeed();
     }

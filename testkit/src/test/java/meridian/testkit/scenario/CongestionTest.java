@@ -68,6 +68,20 @@ class CongestionTest {
         assertTrue(longest.compareTo(COMMIT_DELAY) < 0, longest::toString);
     }
 
+    /// More than a pool holds is certified before the leader executes any of it.
+    @Test
+    void aLeaderWhoseExecutionLagsStillServesALargeBankInFull() {
+        consortium.runFor(ofMillis(200));
+        keepSending();
+        long usual = batchesCertifiedInTheNext(ofMillis(600));
+
+        leader.holdUp("execution", ofMillis(600));
+
+        long meanwhile = batchesCertifiedInTheNext(ofMillis(600));
+        assertTrue(usual > 100 && meanwhile >= 0.8 * usual, meanwhile + " batches against " + usual);
+        assertEquals(1, consortium.view());
+    }
+
     @Test
     void aCensorCannotHideBehindTheBacklog() {
         congest();
@@ -143,6 +157,12 @@ class CongestionTest {
         consortium.runFor(ofMillis(100));
         keepSending();
         consortium.runFor(ofMillis(500));
+    }
+
+    private long batchesCertifiedInTheNext(Duration span) {
+        long before = consortium.chain().headOf(giant.bank()).sequence();
+        consortium.runFor(span);
+        return consortium.chain().headOf(giant.bank()).sequence() - before;
     }
 
     private void keepSending() {

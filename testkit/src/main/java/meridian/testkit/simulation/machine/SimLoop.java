@@ -42,6 +42,11 @@ final class SimLoop implements Loop {
         return process.machine().wallMillis();
     }
 
+    /// Takes a task that lasts this long.
+    void holdUp(long nanos) {
+        post(() -> busyUntilNanos = scheduler.nowNanos() + nanos);
+    }
+
     private void enqueue(Runnable task) {
         if (!process.isAlive()) return;
         mailbox.add(task);
@@ -55,7 +60,8 @@ final class SimLoop implements Loop {
 
     private void runNext() {
         mailbox.remove().run();
-        busyUntilNanos = scheduler.nowNanos() + process.machine().taskNanos();
+        busyUntilNanos = Math.max(
+                busyUntilNanos, scheduler.nowNanos() + process.machine().taskNanos());
         awake = !mailbox.isEmpty();
         if (awake) scheduler.at(busyUntilNanos, wake);
     }

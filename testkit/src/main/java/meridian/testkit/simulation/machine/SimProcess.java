@@ -19,7 +19,7 @@ public final class SimProcess {
 
     private final Machine machine;
     private final Consumer<String> onStop;
-    private final Map<String, Loop> loops = new HashMap<>();
+    private final Map<String, SimLoop> loops = new HashMap<>();
     private final List<Runnable> held = new ArrayList<>();
     private final long nanoOrigin;
     private long endedNanos = Long.MAX_VALUE;
@@ -38,6 +38,14 @@ public final class SimProcess {
     }
 
     public Loop loop(String name) {
+        return loopNamed(name);
+    }
+
+    public void holdUp(String loop, long nanos) {
+        loopNamed(loop).holdUp(nanos);
+    }
+
+    private SimLoop loopNamed(String name) {
         return loops.computeIfAbsent(name, _ -> new SimLoop(this));
     }
 
