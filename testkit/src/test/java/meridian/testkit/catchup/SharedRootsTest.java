@@ -14,6 +14,7 @@ import meridian.protocol.chain.ChainHead;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.replica.follower.FollowerSettings;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimAccount;
@@ -56,6 +57,25 @@ class SharedRootsTest {
         watcher.start();
         standby.start();
         Stories.awaitCurrent(consortium, ofSeconds(10), List.of(watcher, standby));
+    }
+
+    @Test
+    void aStandbyStopsAtARootForAReadThoughItsRunsOfBlocksEndElsewhere() {
+        for (SimNode node : consortium.nodes()) {
+            node.configure(FollowerSettings.defaults());
+            node.restart();
+        }
+        consortium.awaitService();
+        consortium.runFor(ofSeconds(1));
+        // Three batches in 12 ms, so that a run holds many blocks and few of them have a root.
+        for (int millis = 0; millis < 12; millis += 4) consortium.after(ofMillis(millis), this::flood);
+        for (int reads = 0; reads < 15; reads++) {
+            consortium.runFor(ofMillis(7));
+            var read = alice.bank().gateway().balance(alice.id(), 1);
+            // After that the gateway would ask a member too.
+            consortium.within(ofMillis(99)).await("the read", read::isDone);
+            assertEquals(100, read.join().state().orElseThrow().balance());
+        }
     }
 
     /// Its transfers are large, and cheap to decline.

@@ -15,7 +15,7 @@ import meridian.protocol.proof.TreeRoot;
 /// Equal-sized records under a [StateTree]. Records are changed in place, and hashed only when a root is wanted.
 /// Confined to one loop, except where a method says otherwise.
 public final class RecordTree {
-    private static final int PREFETCHED = 32;
+    private static final int PREFETCHED = 16;
 
     private final int recordBytes;
     private final Pages records;
@@ -144,10 +144,7 @@ public final class RecordTree {
         BulkHasher hasher = Sha256.bulk();
         Pages leaves = levels.getFirst();
         for (int i = from; i < to; i++) {
-            if ((i - from) % PREFETCHED == 0) {
-                prefetch(indexes, i, Math.min(to, i + PREFETCHED));
-                leaves.prefetch(indexes, i, Math.min(to, i + PREFETCHED), 1);
-            }
+            if ((i - from) % PREFETCHED == 0) prefetch(indexes, i, Math.min(to, i + PREFETCHED));
             int index = indexes[i];
             Merkle.leafInto(hasher, page(index), offset(index), recordBytes, leaves.page(index), leaves.offset(index));
         }
