@@ -1,7 +1,5 @@
 package meridian.replica.catchup;
 
-import static meridian.protocol.wire.MalformedException.require;
-
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,11 +40,11 @@ public final class Pledges {
 
     /// Notes an archive's latest word. A lower pledge replaces a higher one: the archive has lost blocks.
     ///
-    /// @throws meridian.protocol.wire.MalformedException if the archive did not sign it
+    /// One that fails its check is passed over and is no lie: a node that is behind may know an older key.
     public void add(Node archive, Pledge pledge) {
         var promise = new Promise(archive.name(), pledge.height());
-        require(domain.verify(archive.identityKey(), promise, pledge.signature()), "a pledge is not signed");
-        heightByArchive.put(archive.name(), pledge.height());
+        if (domain.verify(archive.identityKey(), promise, pledge.signature()))
+            heightByArchive.put(archive.name(), pledge.height());
     }
 
     /// The highest height that core or standby nodes of 2f+1 different banks have pledged, of which f+1 are honest.

@@ -175,9 +175,16 @@ class PaymentsTest {
             Batch forged = thief.sign(posingAs(owner.paymentKey.key()), 7, head, payee, 1000_00);
             Batch genuine = owner.sign(owner.paymentKey, 7, head, payee, 10_00);
 
+            for (int block = 0; block < 5; block++) {
+                thief.submit(foreign, forged);
+                owner.submit(foreign, forged);
+                assertEquals("applied", pay("B01", "B01-10", "B01-11", "1.00").text("status"));
+            }
+            assertEquals(OPENING, cluster.balance("B01-9"));
+            // A bank is ignored for a moment after its own forgery, but not after one that is sent in its name.
             eventually("the genuine batch applies", () -> {
                 thief.submit(foreign, forged);
-                owner.submit(foreign, forged, genuine);
+                owner.submit(genuine);
                 return !cluster.balance("B01-9").equals(OPENING);
             });
             // The bank's gateway finds a batch that it did not sign and opens anew, so it makes the later payment.

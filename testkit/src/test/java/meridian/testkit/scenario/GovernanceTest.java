@@ -17,6 +17,7 @@ import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.roster.Bank;
 import meridian.replica.membership.RulesVersion;
+import meridian.replica.storage.StorageSettings.Retention;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimNode;
@@ -48,6 +49,29 @@ class GovernanceTest {
         consortium.runFor(ofSeconds(1));
 
         assertTrue(traffic.paymentsOf(consortium.bank(0)).stream().allMatch(Payment::isCertified));
+    }
+
+    @Test
+    void aWipedNodeCatchesUpFromArchivesWhoseIdentityKeysHaveAllChanged() {
+        SimNode wiped = consortium.node("standby-1");
+        for (SimNode node : consortium.nodes()) {
+            Signer fresh = consortium.keyring().newKey(consortium.newDice());
+            Bank bank = consortium
+                    .roster()
+                    .bank(consortium.roster().requireNode(node.name()).bank());
+            enact(
+                    new Change.ReplaceNodeKey(node.name(), ProvenKey.of(fresh, node.name(), consortium.domain())),
+                    List.of(bank));
+            node.configure(node.settings().withStorage(node.settings().storage().withRetention(Retention.ARCHIVE, 0)));
+            node.useIdentityKey(fresh.key());
+            consortium.awaitCaughtUp(node);
+        }
+        consortium.runFor(ofSeconds(3));
+
+        wiped.wipe();
+        wiped.start();
+
+        consortium.within(ofSeconds(5)).awaitCaughtUp(wiped);
     }
 
     @Test

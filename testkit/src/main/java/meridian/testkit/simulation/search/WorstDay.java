@@ -30,7 +30,8 @@ final class WorstDay {
         lost.forEach(SimNode::wipe);
         consortium.runFor(dice.millis(100, 2000));
         cleanUpAfterLiars(consortium);
-        if (!new Ceremony(consortium, dice).hold()) return;
+        // A liar may have been convicted meanwhile.
+        if (!canFillEverySeat(consortium.roster()) || !new Ceremony(consortium, dice).hold()) return;
 
         new Recovery(stage).afterRestart();
         traffic.stop();
