@@ -1,5 +1,7 @@
 package meridian.node;
 
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import meridian.node.hashing.VectorHashing;
 import meridian.protocol.genesis.Genesis;
@@ -8,7 +10,9 @@ import meridian.transport.process.Fatal;
 import meridian.transport.process.JsonLog;
 import meridian.transport.process.Launch;
 import meridian.transport.process.Preload;
+import meridian.transport.process.Rush;
 import meridian.transport.process.SettingsFile;
+import org.jspecify.annotations.Nullable;
 
 /// Runs a node of any role until it is killed, or until it must stop.
 public final class NodeMain {
@@ -22,16 +26,29 @@ public final class NodeMain {
     public static void run(String[] arguments, BiFunction<NodeSettings, Genesis, Ports> ports)
             throws InterruptedException {
         Launch.serve(arguments, launch -> {
-            NodeSettings settings = Preload.during(() -> NodeSettings.read(launch.settings()));
+            var started = new AtomicReference<@Nullable NodeProcess>();
+            NodeSettings settings = Preload.during(() -> {
+                NodeSettings read = NodeSettings.read(launch.settings());
+                Path data = launch.dataOr(read.data());
+                takeTurn(data, started);
+                return read.withData(data);
+            });
             JsonLog.install(settings.name());
             VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
-            var _ = NodeProcess.start(
-                    settings.withData(launch.dataOr(settings.data())),
-                    genesis,
-                    ports.apply(settings, genesis),
-                    Fatal::stop);
+            started.set(NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop));
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
         });
+    }
+
+    /// A node that had no seat leaves a crowded host's CPU and disk to those that everyone is waiting for.
+    private static void takeTurn(Path data, AtomicReference<@Nullable NodeProcess> started) {
+        boolean wasSpare = SpareLabel.isIn(data);
+        Rush.giveWay(() -> {
+            NodeProcess process = started.get();
+            if (process == null) return wasSpare ? Rush.NEEDED_NEXT : Rush.NEEDED_FIRST;
+            return process.isSpare() ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST;
+        });
+        if (!wasSpare || !Rush.isAtItsHeight()) ReadAhead.start(data);
     }
 }

@@ -1,5 +1,7 @@
 package meridian.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -50,6 +52,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
+    private @Nullable Replica replica;
 
     private NodeProcess(NodeSettings settings, Genesis genesis) {
         this.settings = settings;
@@ -82,15 +85,16 @@ public final class NodeProcess implements AutoCloseable {
         var platform = resources.add(new ThreadPlatform(network, disk, onStop));
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
+        this.replica = replica;
         var monitor = new Monitor(replica, ported, network);
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);
         replica.follower()
-                .putOffLoadingWhile(() -> Rush.isAtItsHeight()
-                        && isSpare(replica)
-                        && !replica.catchup().seesLedgerRunning());
+                .listen(new SpareLabel(disk, replica.follower().blocks().loop(), settings.name()));
+        replica.follower()
+                .putOffLoadingWhile(() ->
+                        Rush.isAtItsHeight() && isSpare() && !replica.catchup().seesLedgerRunning());
         replica.start();
-        Rush.giveWay(() -> isSpare(replica) ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST);
         network.start(ports.wrap(monitor.observing(replica)));
 
         // The ledger does not wait for what follows, which takes a cold JVM a good part of a second.
@@ -105,7 +109,8 @@ public final class NodeProcess implements AutoCloseable {
 
     /// Whether nobody waits for this node: the newest committee that it knows of has no seat for it, and it answers no
     /// reads yet.
-    private boolean isSpare(Replica replica) {
+    boolean isSpare() {
+        Replica replica = requireNonNull(this.replica);
         Follower follower = replica.follower();
         return follower.blocks().isOpen()
                 && follower.epochs().current().seatOf(settings.name()) == Committee.NO_SEAT

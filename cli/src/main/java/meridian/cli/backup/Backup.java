@@ -11,11 +11,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.DurableFiles;
 import meridian.cli.Progress;
+import meridian.node.SpareLabel;
 import meridian.protocol.crypto.Hash;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
@@ -33,6 +35,8 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     private static final String FORMAT = "meridian-node-backup/1 ";
     private static final List<String> FOLDERS =
             List.of("snapshots", "block-index", "backfill", "blocks", "epochs", "evidence", "");
+
+    private static final Set<String> OF_THIS_NODE_ALONE = Set.of(FolderLock.FILE_NAME, SpareLabel.NAME);
     private static final Pattern FILE = Pattern.compile("(" + String.join("/|", FOLDERS) + ")[\\w-][\\w.-]*");
 
     /// Copies `data` to `folder`, which must not exist.
@@ -116,7 +120,7 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
         try (Stream<Path> entries = Files.list(data.resolve(part))) {
             List<String> names = entries.filter(Files::isRegularFile)
                     .map(file -> data.relativize(file).toString())
-                    .filter(name -> FILE.matcher(name).matches() && !name.equals(FolderLock.FILE_NAME))
+                    .filter(name -> FILE.matcher(name).matches() && !OF_THIS_NODE_ALONE.contains(name))
                     .filter(name -> !isDraft(part, name))
                     .sorted()
                     .toList();

@@ -196,7 +196,9 @@ final class Outbox {
         if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
         progressNanos = loop.nanoTime();
         resentNanos = progressNanos;
-        resendGapNanos = Math.max(resendGapNanos, Math.min(2 * resendGapNanos, LONGEST_RESEND_GAP_NANOS));
+        // An opening is tiny, and after an outage members drop it until they have loaded their state.
+        if (!inFlight.element().batch().header().isOpening())
+            resendGapNanos = Math.max(resendGapNanos, Math.min(2 * resendGapNanos, LONGEST_RESEND_GAP_NANOS));
         // Landing just what was resent, and nothing after it, shows that more was lost.
         if (sequenceOf(inFlight.element()) == resentThrough + 1)
             resendScale = Math.min(2 * resendScale, MAX_RESEND_SCALE);

@@ -23,8 +23,13 @@ import org.jspecify.annotations.Nullable;
 /// The node's snapshots, on the snapshot loop. Only [#loop] and [#offers] may be called from elsewhere. A snapshot is
 /// written under a draft's name, and gets its own only when it is complete and synced.
 public final class SnapshotStore {
+    /// Within a node's data.
+    public static final String FOLDER = "snapshots";
+
+    /// Of the complete snapshots' names, which sort by height.
+    public static final String PREFIX = "state-";
+
     private static final System.Logger LOG = System.getLogger(SnapshotStore.class.getName());
-    private static final String PREFIX = "state-";
     /// An old snapshot stays while a peer is fetching it, so that a transfer can outlast the next snapshots.
     private static final long IN_USE_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -160,7 +165,7 @@ public final class SnapshotStore {
     }
 
     private Disk folder() {
-        if (folder == null) folder = platform.disk().folder("snapshots");
+        if (folder == null) folder = platform.disk().folder(FOLDER);
         return folder;
     }
 

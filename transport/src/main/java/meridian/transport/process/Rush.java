@@ -17,15 +17,16 @@ public final class Rush {
     /// The niceness of a member, and of anything once the rush is over.
     public static final int NEEDED_FIRST = 0;
 
-    /// A gateway has a third of a member's weight: it is needed too, but has less to do.
-    public static final int NEEDED_NEXT = 5;
+    /// A gateway has a ninth of a member's weight. It is needed too, but one that is up before the quorum only spends
+    /// the CPU on turning its callers away.
+    public static final int NEEDED_NEXT = 10;
 
     /// A node with no seat runs on what the others leave.
-    public static final int NOT_NEEDED = 15;
+    public static final int NOT_NEEDED = 19;
 
     private static final boolean IS_ON = Boolean.getBoolean("meridian.rush");
-    private static final Duration LENGTH = Duration.ofSeconds(12);
-    private static final Duration HEIGHT = Duration.ofSeconds(7);
+    private static final Duration LENGTH = Duration.ofSeconds(15);
+    private static final Duration HEIGHT = Duration.ofSeconds(9);
     private static final long START_NANOS = System.nanoTime();
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Path SESSION = Path.of("/proc/self/autogroup");
