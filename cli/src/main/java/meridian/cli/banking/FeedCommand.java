@@ -4,7 +4,12 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import meridian.cli.Causes;
+import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -13,13 +18,13 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.CsvOutput;
 import meridian.cli.payment.BankGateway;
 import meridian.cli.payment.OutputFiles;
-import meridian.protocol.json.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
 @AutoService(Subcommand.class)
@@ -76,23 +81,57 @@ public final class FeedCommand implements Subcommand {
 
     /// Without `--follow`, it ends at the height that was certified when it began.
     private void print(BankGateway gateway) throws InterruptedException {
-        JsonNode page = page(gateway, height, index);
-        long last = Json.integer(page, "as_of");
+        byte[] page = page(gateway, height);
+        long last = follow ? Long.MAX_VALUE : number(page, "as_of");
         var out = new CsvOutput(Terminal.out(), COLUMNS.toArray(String[]::new));
         while (true) {
-            for (JsonNode entry : page.path("entries")) {
-                out.row(COLUMNS.stream()
-                        .map(column -> entry.path(column).asString(""))
-                        .toArray());
+            long next = number(page, "next_height");
+            var coming = new FutureTask<>(() -> page(gateway, next));
+            if (next <= last) Thread.startVirtualThread(coming);
+            printEntries(page, out);
+            if (Terminal.out().checkError() || next > last) return;
+            try {
+                page = coming.get();
+            } catch (ExecutionException e) {
+                throw new CommandFailure(Causes.describe(e.getCause() == null ? e : e.getCause()), e);
             }
-            long next = Json.integer(page, "next_height");
-            if (Terminal.out().checkError() || (!follow && next > last)) return;
-            page = page(gateway, next, next == height ? index : 0);
         }
     }
 
-    private static JsonNode page(BankGateway gateway, long fromHeight, int fromIndex) throws InterruptedException {
-        String query = "?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex;
-        return JsonMapper.shared().readTree(gateway.get("/v1/feed" + query));
+    private byte[] page(BankGateway gateway, long fromHeight) throws InterruptedException {
+        int fromIndex = fromHeight == height ? index : 0;
+        return gateway.get("/v1/feed?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex);
+    }
+
+    private static long number(byte[] page, String field) {
+        try (JsonParser json = valueOf(page, field)) {
+            return json.getLongValue();
+        }
+    }
+
+    private static void printEntries(byte[] page, CsvOutput out) {
+        var cells = new Object[COLUMNS.size()];
+        try (JsonParser json = valueOf(page, "entries")) {
+            while (json.nextToken() == JsonToken.START_OBJECT) {
+                Arrays.fill(cells, "");
+                for (String field; (field = json.nextName()) != null; json.skipChildren()) {
+                    json.nextToken();
+                    int column = COLUMNS.indexOf(field);
+                    if (column >= 0) cells[column] = json.getValueAsString("");
+                }
+                out.row(cells);
+            }
+        }
+    }
+
+    /// A parser that stands at the value of one of the page's fields.
+    private static JsonParser valueOf(byte[] page, String field) {
+        JsonParser json = JsonMapper.shared().createParser(page);
+        json.nextToken();
+        for (String name; (name = json.nextName()) != null; json.skipChildren()) {
+            json.nextToken();
+            if (name.equals(field)) return json;
+        }
+        throw new CommandFailure("the gateway's page has no " + field);
     }
 }

@@ -34,8 +34,8 @@ public final class CsvOutput {
 
     /// The library takes a lock for each cell, and most need none of its care.
     private void append(String cell, boolean isFirst) throws IOException {
-        if (isFirst || !isPlain(cell)) FORMAT.print(cell, line, isFirst);
-        else line.append(',').append(cell);
+        if (!isPlain(cell) || (isFirst && cell.isEmpty())) FORMAT.print(cell, line, isFirst);
+        else line.append(isFirst ? "" : ",").append(cell);
     }
 
     private static boolean isPlain(String cell) {

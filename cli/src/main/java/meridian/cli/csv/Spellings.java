@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Pattern;
+import meridian.gateway.json.Vocabulary;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
@@ -15,9 +15,6 @@ import meridian.protocol.roster.Roster;
 /// Reads the ids, accounts and amounts in the cells of one ledger's files. Each method throws
 /// `IllegalArgumentException` with the reason why the text will not do.
 public final class Spellings {
-    /// `UUID.fromString` alone would also take `1-2-3-4-5`, so a cut-off id would become another payment.
-    private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
-
     private final String currency;
     private final int decimals;
     private final List<String> banks;
@@ -41,7 +38,7 @@ public final class Spellings {
     }
 
     public static UUID id(String text) {
-        if (UUID_TEXT.matcher(text).matches()) return UUID.fromString(text);
+        if (Vocabulary.isId(text)) return UUID.fromString(text);
         throw new IllegalArgumentException("an id is a UUID, such as 3f2b8c1e-5d47-4a9b-8e21-7c6f0a1d9b34");
     }
 

@@ -19,7 +19,7 @@ final class Admission {
         static final Denial NOT_THE_WRITER = new Denial(Status.PENDING, Reasons.NOT_THE_WRITER);
     }
 
-    private static final int IDS_EXPECTED_AT_ONCE = 64;
+    private static final int IDS_EXPECTED_AT_ONCE = 512;
 
     private final GatewayStore store;
     private final Outbox outbox;

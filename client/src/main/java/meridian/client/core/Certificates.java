@@ -58,7 +58,7 @@ final class Certificates {
 
     @Nullable
     Certificate<Commit> at(long certifiedHeight) {
-        return recent.get(certifiedHeight);
+        return certifiedHeight > height ? null : recent.get(certifiedHeight);
     }
 
     /// What leads from the genesis to an anchor's committee.

@@ -26,6 +26,7 @@ final class IdTable implements AutoCloseable {
     private static final int MOST_RUN_IDS = 1 << 18;
 
     private final StoredIds stored;
+    private final Preloaded preloaded;
     private final Executor storing;
     private final long salt;
     private final IdRecords forFinding;
@@ -58,6 +59,7 @@ final class IdTable implements AutoCloseable {
 
     private IdTable(StoredIds stored, Executor storing, IndexSummary summary) {
         this.stored = stored;
+        preloaded = new Preloaded(stored);
         this.storing = storing;
         this.summary = summary;
         sealed = summary;
@@ -93,13 +95,19 @@ final class IdTable implements AutoCloseable {
     Entry find(long high, long low, byte[] attempt, int start, int end) throws RocksDBException {
         if (damage != null) throw damage;
         long hash = IdHash.of(salt, high, low);
-        return mayHold(hash) && load(forFinding, hash, high, low) ? forFinding.decode(attempt, start, end) : null;
+        boolean isKnown = mayHold(hash) && (preloaded.load(forFinding, high, low) || load(forFinding, hash, high, low));
+        return isKnown ? forFinding.decode(attempt, start, end) : null;
     }
 
     /// See [meridian.client.core.GatewayStore#expect].
     void expect(long[] ids, int count) {
         IdFilter current = filter;
-        if (current != null) current.prefetch(salt, ids, count);
+        if (current == null) return;
+        current.prefetch(salt, ids, count);
+        for (int i = 0; i < 2 * count; i += 2) {
+            if (current.mayHold(IdHash.of(salt, ids[i], ids[i + 1]))) preloaded.want(ids[i], ids[i + 1]);
+        }
+        preloaded.fetch();
     }
 
     synchronized void write(List<Addition> additions) throws RocksDBException {
@@ -193,7 +201,7 @@ final class IdTable implements AutoCloseable {
         await(lastButOneStored);
         RecentIds run = recent.getLast();
         IndexSummary withRun = summary;
-        int capacity = Math.clamp(2L * run.count(), LEAST_RUN_IDS, MOST_RUN_IDS);
+        int capacity = Math.clamp((neededRoom > 0 ? 8L : 2L) * run.count(), LEAST_RUN_IDS, MOST_RUN_IDS);
         recent.add(new RecentIds(withRun.ids(), Math.max(capacity, neededRoom)));
         if (withRun.equals(sealed)) {
             recent.remove(run);

@@ -1,7 +1,6 @@
 package meridian.client.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import meridian.client.core.GatewayStore;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
@@ -29,17 +29,21 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     private static final System.Logger LOG = System.getLogger(RocksStore.class.getName());
 
-    /// Additions gather for this long, which saves waking two threads for every batch.
-    private static final long GATHER_MILLIS = 10;
+    /// Additions that nobody waits for gather for this long, which saves waking two threads for every batch.
+    private static final long GATHER_MILLIS = 100;
+
+    private static final int GATHER_OPERATIONS = 4096;
 
     /// Bounds how much of its chain a gateway must fetch again after a crash. After a power cut everywhere, all of them
     /// do so at once, before any can pay.
-    private static final long FLUSH_SECONDS = 4;
+    private static final long FLUSH_MILLIS = 4000;
 
     /// The additions of one write, which share one future.
     private static final class Group {
         final List<Addition> additions = new ArrayList<>();
         final CompletableFuture<Void> written = new CompletableFuture<>();
+        int operations;
+        boolean isHurried;
     }
 
     @FunctionalInterface
@@ -77,7 +81,10 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         writer = new ScheduledThreadPoolExecutor(
                 1,
                 Thread.ofPlatform().name("id-index-" + atStart.bank()).daemon().factory());
-        var _ = writer.scheduleWithFixedDelay(this::flush, FLUSH_SECONDS, FLUSH_SECONDS, SECONDS);
+        writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        // The banks of a process start together, and should not all flush together.
+        long firstMillis = ThreadLocalRandom.current().nextLong(FLUSH_MILLIS);
+        var _ = writer.scheduleWithFixedDelay(this::flush, firstMillis, FLUSH_MILLIS, MILLISECONDS);
     }
 
     /// Opens or creates the store. An index that cannot be read is dropped, to be rebuilt from the ledger.
@@ -153,21 +160,32 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     @Override
     public synchronized CompletableFuture<Void> add(Addition addition) {
         if (gathering == null) {
-            var group = new Group();
-            gathering = group;
-            later(group.written, () -> write(group));
+            var next = new Group();
+            gathering = next;
+            var _ = writer.schedule(() -> write(next), GATHER_MILLIS, MILLISECONDS);
         }
-        gathering.additions.add(addition);
-        return gathering.written;
+        Group group = gathering;
+        group.additions.add(addition);
+        group.operations += addition.outcomes().length;
+        boolean holdsUpAnOpening = !addition.allNew() || addition.outcomes().length == 0;
+        if (holdsUpAnOpening || group.operations >= GATHER_OPERATIONS) hurry();
+        return group.written;
+    }
+
+    private synchronized void hurry() {
+        Group group = gathering;
+        if (group == null || group.isHurried) return;
+        group.isHurried = true;
+        writer.execute(() -> write(group));
     }
 
     @Override
     public synchronized CompletableFuture<Void> clear() {
         readable = null;
-        gathering = null;
         clearsToDo++;
         var cleared = new CompletableFuture<Void>();
         later(cleared, this::replaceTable);
+        gathering = null;
         return cleared;
     }
 
@@ -226,9 +244,10 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         lock.close();
     }
 
-    /// Every task has the same delay, so they run in the order given.
-    private void later(CompletableFuture<Void> done, Work work) {
-        var _ = writer.schedule(() -> run(done, work), GATHER_MILLIS, MILLISECONDS);
+    /// After every addition and task so far.
+    private synchronized void later(CompletableFuture<Void> done, Work work) {
+        hurry();
+        writer.execute(() -> run(done, work));
     }
 
     private static void run(CompletableFuture<Void> done, Work work) {
@@ -242,11 +261,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         }
     }
 
-    private void write(Group group) throws RocksDBException {
+    private void write(Group group) {
+        if (group.written.isDone()) return;
         synchronized (this) {
             if (group.equals(gathering)) gathering = null;
         }
-        table.write(group.additions);
+        run(group.written, () -> table.write(group.additions));
     }
 
     private void replaceTable() throws RocksDBException, IOException {

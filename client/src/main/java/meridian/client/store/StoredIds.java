@@ -63,6 +63,10 @@ final class StoredIds implements AutoCloseable {
         return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
     }
 
+    byte @Nullable [] get(byte[] key) throws RocksDBException {
+        return database.get(readOptions, key);
+    }
+
     /// Adds the ids and the summary that counts them, and starts to make them durable. That also leaves the next run an
     /// empty write buffer, where each of its ids goes at the end.
     void write(RecentIds ids, IndexSummary summary, IdRecords records) throws RocksDBException {

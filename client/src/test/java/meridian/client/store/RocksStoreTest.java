@@ -76,6 +76,20 @@ class RocksStoreTest {
     }
 
     @Test
+    void idsThatWereExpectedTogetherAreFoundAsTheyAreAlone() {
+        try (var store = open(data)) {
+            fill(store, 1, 30);
+            var ids = new long[2 * 400];
+            for (int i = 0; i < 400; i++) ids[2 * i + 1] = BATCH + 100L * i;
+            store.backUp(folder.resolve("forces-a-flush")).join();
+            store.expect(ids, 400);
+
+            for (int i = 0; i < 300; i++) assertKnown(store, ids[2 * i + 1]);
+            for (int i = 300; i < 400; i++) assertNull(find(store, ids[2 * i + 1], 1));
+        }
+    }
+
+    @Test
     void noIdIsMissedWhileTheFilterGrows() {
         try (var store = open(data)) {
             for (int batch = 1; batch <= 400; batch++) {

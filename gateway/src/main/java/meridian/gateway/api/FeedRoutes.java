@@ -81,6 +81,9 @@ final class FeedRoutes {
 
     private static void write(JsonGenerator json, Feed feed, Spelling spelling) {
         json.writeStartObject();
+        // These come first, so that a reader can ask for the next page while it works on this one.
+        json.writeNumberProperty("as_of", feed.asOf());
+        json.writeNumberProperty("next_height", feed.throughHeight() + 1);
         json.writeArrayPropertyStart("entries");
         for (FeedEntry entry : feed.entries()) {
             json.writeStartObject();
@@ -92,8 +95,6 @@ final class FeedRoutes {
             json.writeEndObject();
         }
         json.writeEndArray();
-        json.writeNumberProperty("next_height", feed.throughHeight() + 1);
-        json.writeNumberProperty("as_of", feed.asOf());
         json.writeEndObject();
     }
 

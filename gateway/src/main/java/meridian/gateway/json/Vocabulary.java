@@ -11,15 +11,20 @@ import meridian.protocol.roster.Roster;
 public record Vocabulary(Roster roster, int bank, int decimals) {
     private static final int UUID_LENGTH = 36;
 
-    /// Only the full 8-4-4-4-12 form. The JDK would also take `1-2-3-4-5`, so that two spellings named one id.
     public static UUID id(String text) {
+        if (isId(text)) return UUID.fromString(text);
+        throw new Invalid("invalid_id", "an id is a UUID, written as 8-4-4-4-12 hexadecimal digits");
+    }
+
+    /// Only the full 8-4-4-4-12 form. The JDK would also take `1-2-3-4-5`, so that two spellings named one id, and a
+    /// cut-off id became another payment.
+    public static boolean isId(String text) {
         boolean wellFormed = text.length() == UUID_LENGTH;
         for (int i = 0; wellFormed && i < UUID_LENGTH; i++) {
             boolean dashHere = i == 8 || i == 13 || i == 18 || i == 23;
             wellFormed = dashHere ? text.charAt(i) == '-' : HexFormat.isHexDigit(text.charAt(i));
         }
-        if (!wellFormed) throw new Invalid("invalid_id", "an id is a UUID, written as 8-4-4-4-12 hexadecimal digits");
-        return UUID.fromString(text);
+        return wellFormed;
     }
 
     public AccountId account(String text) {
