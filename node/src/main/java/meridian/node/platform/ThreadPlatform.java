@@ -15,7 +15,7 @@ import meridian.transport.loop.ThreadLoop;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
 
-/// The production platform: a thread for each loop, and the common pool for parallel work.
+/// The production platform: a thread for each loop, and one pool for parallel work.
 public final class ThreadPlatform implements Platform, AutoCloseable {
     private final Map<String, ThreadLoop> loops = new ConcurrentHashMap<>();
     private final RandomGenerator random = new SecureRandom();

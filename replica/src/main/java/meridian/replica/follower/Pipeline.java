@@ -114,8 +114,10 @@ final class Pipeline {
         for (StoredBlock block : run.blocks()) {
             if (block.height() > status.certifiedHeight() && !advance(state, block, run, stored)) break;
             // A run seldom ends at a root while blocks share them.
-            if (!run.partial() && reads.isRootWanted() && state.isRooted() && state.checkStateRoot())
+            if (!run.partial() && reads.isRootWanted() && state.isRooted()) {
+                if (!state.checkStateRoot()) break;
                 reads.settled(state);
+            }
         }
         if (ledger != null && !run.partial() && !state.checkStateRoot()) {
             diverge(new Divergence(state.height(), run.anchor().certificate(), null));

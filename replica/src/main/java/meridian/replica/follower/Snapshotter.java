@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// All nodes freeze the same heights, so that a state transfer can draw on several of them. Freezing copies nothing.
 /// The writing is what costs, and each node does that at its own time and slowly. Meanwhile execution keeps the old
-/// bytes of what it changes. Under heavy load that would be most of the state, so it is copied ahead, on this loop.
+/// bytes of what it changes. Under heavy load that would be most of the state, so a member copies it all at once.
 final class Snapshotter {
     private static final System.Logger LOG = System.getLogger(Snapshotter.class.getName());
     private static final long MAX_SPREAD_NANOS = Duration.ofSeconds(7).toNanos();
@@ -65,7 +65,7 @@ final class Snapshotter {
         Role role = requireNonNullElse(roster.roleOf(follower.name()), Role.WATCHER);
         boolean due = schedule.isDue(Work.of(ledger), ledger.commit().timeMillis(), role, placeIn(roster), catchingUp);
         if (job != null && job.isOver) job = null;
-        if (due && job == null && ledger.checkStateRoot()) freeze(ledger);
+        if (due && job == null && ledger.checkStateRoot()) freeze(ledger, role);
     }
 
     /// Gives up the snapshot under way, so that the state that it holds on to can be freed.
@@ -75,30 +75,25 @@ final class Snapshotter {
 
     /// The nodes' starts are spread over a sixth of the time between snapshots. Each writes for an eighth of it, or
     /// for a third if it has a copy. A larger state is written less often, and so at the same pace.
-    private void freeze(Ledger ledger) {
+    private void freeze(Ledger ledger, Role role) {
         long now = follower.loop().nanoTime();
         long periodNanos = now - frozenNanos;
-        boolean copiesAhead = isWorthCopying(ledger, Work.of(ledger) - frozenWork);
+        long workPerLeaf = (Work.of(ledger) - frozenWork)
+                / Math.max(1, ledger.summary().accounts().leaves());
+        // Banks wait for no other node's execution, and those have less memory to spare.
+        boolean copiesAhead = role == Role.CORE && workPerLeaf >= WORK_PER_LEAF_TO_COPY;
         frozenWork = Work.of(ledger);
         frozenNanos = now;
         schedule.taken(frozenWork);
         Snapshot snapshot = ledger.snapshot(follower.settings().chunkLevel());
-        long pauseNanos = periodNanos
-                / (copiesAhead ? 3 : 8)
-                / Math.max(1, snapshot.manifest().chunkCount());
+        long writingNanos = periodNanos / (copiesAhead ? 3 : 8);
+        long pauseNanos = writingNanos / Math.max(1, snapshot.manifest().chunkCount());
         var started = new Job(snapshot, Math.min(pauseNanos, MAX_CHUNK_PAUSE_NANOS));
         job = started;
         if (copiesAhead) started.loop.post(started::copyAhead);
         long spreadNanos = Math.min(periodNanos / 6, MAX_SPREAD_NANOS);
         long delayNanos = spreadNanos * (placeIn(ledger.roster()) * 3 % START_SLOTS) / START_SLOTS;
         started.loop.after(delayNanos, started::findAnchor);
-    }
-
-    /// A watcher has no memory to spare, and nobody waits for its execution.
-    private boolean isWorthCopying(Ledger ledger, long periodWork) {
-        return !follower.audits()
-                && periodWork
-                        > WORK_PER_LEAF_TO_COPY * ledger.summary().accounts().leaves();
     }
 
     private int placeIn(Roster roster) {

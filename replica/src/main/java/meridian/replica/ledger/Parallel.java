@@ -33,6 +33,7 @@ public interface Parallel {
         };
     }
 
+    /// A node's cores, with its `feeds` loop as the helper.
     static Parallel of(Platform platform) {
         Parallel cores = platform::parallel;
         return cores.helpedBy(help -> platform.loop("feeds").post(help));
