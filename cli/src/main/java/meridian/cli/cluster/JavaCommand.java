@@ -32,6 +32,7 @@ final class JavaCommand {
         boolean isDrill = cluster.file().drill() && !isGateway;
 
         List<String> words = detached(Priority.niceness(cluster, process));
+        if (Priority.runsWhenIdle(cluster, process)) words.addAll(IdleClass.WRAPPERS);
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));

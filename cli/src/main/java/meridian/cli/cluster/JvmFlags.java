@@ -24,9 +24,9 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
     /// The optimising compiler waits for ten times its usual counts. Much of start-up passes the usual ones, which cost
-    /// each JVM two CPU-seconds and kept the compiler from the code that loads and replays the ledger.
-    private static final List<String> FOR_THE_RUSH = List.of(
-            "-Dmeridian.rush=true",
+    /// each JVM two CPU-seconds and kept the compiler from the code that loads and replays the ledger. They also
+    /// took a sixth of a watcher's first minute.
+    private static final List<String> LATE_OPTIMISING = List.of(
             "-XX:Tier4InvocationThreshold=50000",
             "-XX:Tier4MinInvocationThreshold=6000",
             "-XX:Tier4CompileThreshold=150000",
@@ -51,8 +51,9 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         else if (kind == ProcessKind.GATEWAY) flags.addAll(shortPauses(usual * 2, usual * 2 + 2048));
         else flags.addAll(thrifty());
         // Vector hashing saves a tenth of a core, but compiling it adds over a second to a crowded restart.
-        if (joinsTheRush) flags.addAll(FOR_THE_RUSH);
+        if (joinsTheRush) flags.add("-Dmeridian.rush=true");
         else if (kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
+        if (joinsTheRush || (kind == ProcessKind.WATCHER && !isRoomy() && !isStarved())) flags.addAll(LATE_OPTIMISING);
         if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
         else if (!isRoomy()) {
             int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? 2 : 8);

@@ -18,6 +18,7 @@ final class Priority {
     private static final double WATCHERS_WEIGHT = 2.5;
 
     private static final double WEIGHT_PER_STEP = 1.25;
+    private static final int MIN_CORES_TO_DIVIDE = 8;
     private static final int SESSION_TRIES = 20;
     private static final Duration SESSION_RETRY = Duration.ofMillis(25);
 
@@ -30,11 +31,25 @@ final class Priority {
         List<Entry> neighbours = cluster.processesOn(process.host());
         int node = Machine.current().isStarvedBy(neighbours.size()) ? STARVED_NODE : 0;
         if (process.kind() != ProcessKind.WATCHER) return node;
-        long watchers = neighbours.stream()
-                .filter(neighbour -> neighbour.kind() == ProcessKind.WATCHER)
-                .count();
+        if (runsWhenIdle(cluster, process)) return BACKGROUND;
+        long watchers = count(neighbours, ProcessKind.WATCHER);
         long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
         return Math.clamp(node + steps, node, BACKGROUND);
+    }
+
+    /// Whether it is one of more watchers than their host has cores, beside members. They would always keep every core
+    /// busy, and each of a transfer's many hand-offs would wait for one's time slice, whatever its niceness.
+    static boolean runsWhenIdle(Cluster cluster, Entry process) {
+        List<Entry> neighbours = cluster.processesOn(process.host());
+        int cores = Machine.current().cores();
+        return process.kind() == ProcessKind.WATCHER
+                && cores >= MIN_CORES_TO_DIVIDE
+                && count(neighbours, ProcessKind.WATCHER) > cores
+                && count(neighbours, ProcessKind.CORE) > 0;
+    }
+
+    private static long count(List<Entry> processes, ProcessKind kind) {
+        return processes.stream().filter(process -> process.kind() == kind).count();
     }
 
     /// Whether the process sets its own niceness while it starts: see [meridian.transport.process.Rush].
