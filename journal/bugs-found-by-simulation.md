@@ -13,9 +13,11 @@ each bug has a scenario that does not depend on luck.
 | While the code was made faster, with rotations, suspensions and new banks added | about 30,000, over many builds | 4 | Tidying that held up votes (1), and a drill that threw (3) |
 | Sixth | 100,000 | 0 | |
 | Seventh, after a last change to pacing | 100,000 | 0 | |
+| With the restart ceremony added | over 1,500 that reach it | 20 | Three bugs in the ceremony (7), a wiped node that shunned archives (1), and plots that were wrong (12) |
 
-No seed has shown a fork, a repeated payment, a wrong answer or an offence by an honest key. One bug lost certified blocks,
-one let a single liar stop the ledger, two stalled a bare quorum, one left a read unavailable, and three came from wrong clocks.
+No seed has shown a fork, a repeated payment, a wrong answer or an offence by an honest key. Two bugs lost certified blocks,
+one let a single liar stop the ledger, two stalled a bare quorum, two left nodes behind for good, two left a read unavailable,
+and three came from wrong clocks.
 
 What the seeds that passed reached:
 
@@ -27,9 +29,32 @@ What the seeds that passed reached:
 
 The seventh search (`f4a02ac`) gave exactly the sixth's counts, down to the number of steps, though the seeds were shared out differently.
 That confirms that runs repeat across machines. It also shows that no seed reaches the one thing that had changed, the size of the
-leader's window.
+leader's window. Some seeds now have two banks that flood while COMMITs are late: in 24 of them, with a counter added by hand, the
+window limited about 1,150 blocks and shrank from 8 MiB to 1.
 
 ## In the ledger
+
+### The ceremony dropped a certified block
+
+Seeds 239, 299, 402 and 673, fixed in `e39e4e7`. A member records its decision before it signs a COMMIT, but the record of the
+COMMIT itself may be lost in a power loss. A report held only the blocks up to the last recorded COMMIT. When every machine lost
+power and f+1 lost their disks, a block that a gateway had seen certified was then in no report. A report now holds every decided
+block. `CeremonyTest` holds this, and `EpochChainTest` the next two.
+
+### A receipt of a restart's own height did not verify
+
+Seed 2738. That height's certificate has no signatures and rests on the handover that ends its epoch, which the receipt left out.
+
+### Nodes that knew an epoch's certified end refused its restart
+
+Seed 925. A swap was certified just before the disks were lost, and no report held that certificate. The banks signed the same
+result, but a node that had the real certificate refused the form without signatures and never caught up. Each form now meets the other.
+
+### A wiped node took the archives for liars
+
+Seed 8297, fixed in `73dc0ea`. A node checks an archive's pledge with the identity key in its own state, which after a wipe is that
+of the genesis. It shunned every archive whose key had been rotated since. Such a pledge is now passed over. Scenario:
+`GovernanceTest.aWipedNodeCatchesUpFromArchivesWhoseIdentityKeysHaveAllChanged`.
 
 ### A snapshot outlived the blocks beneath it
 
@@ -146,6 +171,7 @@ to its ceiling for good. The quickest time now rises by 10 ms a second. The test
 | 8750 and 18 more in 30,000 | A gateway was killed during its takeover. Its opening reached a leader later and superseded the live writer, as designed, after the run had stopped playing the bank's operator | The operator takes over again, but only once, and only if there was a rival |
 | 10307 | A node wiped five times in ten seconds met the limit on fresh voting keys, which lifts with ledger time, while two of four clocks held that still | Clocks are set alike in the last stage, but only after nodes have caught up and only if one has met that limit |
 | 121, 1940 and 12653 | The drill `slander` itself threw: without its identity key, when aimed at a node that joined after the genesis, and when its victim had lost its seat | It gets the key and a founding member, and forges for any seat |
+| 27, 3628, 7462 and nine more | The worst day left a liar cut off, asked for blocks that f+1 lost disks may take with them, or met a refusal that tells the operator what to do | It heals the network, plans on a node that holds blocks, and needs enough banks for a committee |
 | Swaps | The simulated network did not deliver a node's messages to itself, as the real one does, so four members could not replace one of them | Delivered |
 | Mutants | Two removals seemed caught by seed 198, which failed without them too | The script runs the seed again without the removal |
 | `simulate` | A seed that could not be set up ended its thread, and the command reported the few seeds that had passed | It counts as a failure |
@@ -169,3 +195,11 @@ reason, and no longer made nodes catch up under wrong clocks. The table shows wh
 
 Reading the code found leaders that stall or starve without ever breaking a rule, such as one that proposes only old heights.
 Random liars do not keep to one such plan for long enough. `LyingLeaderTest` holds those cases.
+
+| Also found by reading | Now | Test |
+|---|---|---|
+| A stream of forged or rival batches occupied the check threads, which stretched the members' timeouts | Each bank has a credit of wasted checks | `HostileBankTest` |
+| A bank that revoked its key in mid-stream made an honest leader look like a padder | A change of keys excuses one window | `CongestionTest` |
+| While blocks stayed large, a member that signed no results kept its seat | It counts as absent from 10 s behind | `MemberWatchTest` |
+| A gateway got all handovers in one message, which would pass the size limit after about 8,800 epochs and stop the node | They come in pages of 256 | `ManyEpochsTest` |
+| A key that had just been added was refused if the node that was asked was a block behind | The gateway waits for it | `GovernanceTest` |

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// Fetches proven pages of a bank's chain. A gateway that is far behind has several nodes work on the next few at once.
 ///
 /// It cannot know where those begin, so it guesses their heights from the last page and lets them overlap. A wrong
-/// guess
-/// costs a round trip and nothing else, since [BankChain] takes only the batch that comes next.
+/// guess costs a round trip and nothing else, since [BankChain] takes only the batch that comes next.
 final class ChainPages {
     static final long TIMEOUT_NANOS = 5_000_000_000L;
 

@@ -7,8 +7,7 @@ import meridian.client.core.IdHash;
 /// transfer, costs one read of memory instead of a call into RocksDB.
 ///
 /// One thread adds at a time, with plain writes, which lets the processor wait for many words at once. Bits are only
-/// ever
-/// set, so a reader that races with it still sees every addition that happened before its read.
+/// ever set, so a reader that races with it still sees every addition that happened before its read.
 final class IdFilter {
     private static final int BITS_WHEN_BUILT = 40;
     private static final int BITS_WHEN_FULL = 20;

@@ -7,8 +7,7 @@ import java.util.Arrays;
 import meridian.client.core.IdHash;
 
 /// The records of the newest ids, which gather here until they go to RocksDB as one sorted run. Its skip list takes
-/// such
-/// a run several times faster than ids in the order of their coming. One thread adds, and any may find.
+/// such a run several times faster than ids in the order of their coming. One thread adds, and any may find.
 final class RecentIds {
     static final int ABSENT = -1;
 

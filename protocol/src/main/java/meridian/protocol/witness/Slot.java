@@ -19,8 +19,8 @@ import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// What has been seen at one [Place], most of it unchecked. Statements wait as objects until they are judged. Those
-/// that
-/// agree with the result are then packed into one array, since a minute of them would otherwise be a million objects.
+/// that agree with the result are then packed into one array, since a minute of them would otherwise be a million
+/// objects.
 final class Slot {
     /// @param from null for what the witness found in its own stores
     /// @param checked whether its signature is known to hold

@@ -14,9 +14,8 @@ import meridian.replica.pool.Pooled;
 
 /// Naming batches by hash is a shortcut that works only if banks send to every member. A bank whose batches f+1 members
 /// had to fetch loses it for a while. Its batches then go into a block once a quorum says that it holds them, or once
-/// the
-/// leader has relayed them. Relaying has a limited rate, so a bank that leaves members out slows only itself, while an
-/// honest one that was merely late keeps its full rate.
+/// the leader has relayed them. Relaying has a limited rate, so a bank that leaves members out slows only itself,
+/// while an honest one that was merely late keeps its full rate.
 final class Shortcuts implements FairSelector.Gate {
     private static final System.Logger LOG = System.getLogger(Shortcuts.class.getName());
 

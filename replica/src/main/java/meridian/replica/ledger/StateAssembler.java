@@ -22,8 +22,7 @@ public final class StateAssembler {
     }
 
     /// Keeps the chunk if it is the right one, and says whether it is. The ledger then owns the array. Different
-    /// indexes may be given on several
-    /// threads at once.
+    /// indexes may be given on several threads at once.
     public boolean accept(int index, byte[] bytes) {
         if (!manifest.fits(index, bytes)) return false;
         if (accepted[index]) return manifest.isChunk(index, bytes);

@@ -12,8 +12,7 @@ import meridian.protocol.chain.Limits;
 import org.jspecify.annotations.Nullable;
 
 /// Checked batches on their way from the network's threads to the pool. Waking the ordering loop costs more than
-/// pooling
-/// a batch, so they wait here until that loop next needs them, unless it has said that it is waiting for one.
+/// pooling a batch, so they wait here until that loop next needs them, unless it has said that it is waiting for one.
 public final class Arrivals {
     private static final int MAX_BYTES_PER_BANK = 2 * Limits.WINDOW_BYTES;
 

@@ -12,8 +12,7 @@ import meridian.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /// The batches that banks have sent and that are neither executed nor certified yet, bounded for each bank. Confined to
-/// the ordering
-/// loop, except where a method says otherwise.
+/// the ordering loop, except where a method says otherwise.
 public final class BatchPool {
     private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
     private final Map<Hash, Pooled> byHash = new HashMap<>();

@@ -139,8 +139,7 @@ public final class SigningGuard {
     }
 
     /// Accepts a block as final, with its ancestors, all of which were notarized or kept here. Their COMMITs follow
-    /// from
-    /// them, so recording this choice stands for recording those, and its sync overlaps their execution.
+    /// from them, so recording this choice stands for recording those, and its sync overlaps their execution.
     ///
     /// @param whenDurable is called on the journal's loop
     public void decide(Block block, Runnable whenDurable) {

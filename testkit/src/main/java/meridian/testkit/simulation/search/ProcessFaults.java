@@ -11,7 +11,16 @@ import meridian.testkit.simulation.SimNode;
 final class ProcessFaults {
     private static final int MAX_GATEWAYS = 2;
 
+    private static final List<String> LOOPS =
+            List.of("execution", "ordering", "journal", "results", "history", "feeds", "catchup", "membership");
+
     private ProcessFaults() {}
+
+    /// One thread falls behind the others of its node, as under load.
+    static void holdUpALoop(Stage stage) {
+        SimNode node = stage.anyNode();
+        if (node.isUp()) node.holdUp(stage.dice.pick(LOOPS), stage.dice.millis(10, 1000));
+    }
 
     static void kill(Stage stage) {
         Host host = stage.anyHost();

@@ -38,7 +38,7 @@ public final class RandomRun {
         extras = new Dice(~seed).fork();
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
         rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
-        consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0);
+        consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0, extended && extras.nextBoolean());
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
         stage = new Stage(consortium, dice, traffic);
     }
@@ -62,6 +62,7 @@ public final class RandomRun {
         consortium.startAll();
         if (rushed) Rush.start(stage, extras.fork());
         if (extended) stage.repeat(() -> extras.millis(50, 1000), () -> Governance.rotateGatewayKey(stage));
+        if (extended) stage.repeat(() -> extras.millis(100, 1500), () -> ProcessFaults.holdUpALoop(stage));
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);

@@ -22,7 +22,7 @@ final class Setups {
 
     private Setups() {}
 
-    static Consortium draw(long seed, Dice dice, int extraBanks) {
+    static Consortium draw(long seed, Dice dice, int extraBanks, boolean startsCold) {
         double draw = dice.nextDouble();
         int faults = 1;
         while (draw >= SHARE_WITH_F_UP_TO[faults]) faults++;
@@ -32,7 +32,8 @@ final class Setups {
                 .watchers(dice.nextInt(3))
                 .banks(2 + dice.nextInt(2) + extraBanks)
                 .sites(1 + dice.nextInt(4))
-                .tuned(tuning -> tuning.with(ordering(dice)).with(client(dice)))
+                .tuned(tuning -> tuning.with(startsCold ? ordering(dice).forColdStart() : ordering(dice))
+                        .with(client(dice)))
                 .parameter(Parameter.SILENCE_MILLIS, dice.scale(500, 6000))
                 .parameter(Parameter.ABSENCE_MILLIS, dice.scale(1000, 20_000))
                 .parameter(Parameter.SLOWNESS_MILLIS, dice.scale(1000, 30_000))
