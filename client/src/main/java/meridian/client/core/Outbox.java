@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import meridian.client.ClientSettings;
 import meridian.protocol.chain.Batch;
@@ -265,13 +264,24 @@ final class Outbox {
             return;
         }
         signing = true;
-        var batch = CompletableFuture.supplyAsync(work, environment.helper());
-        var _ = batch.whenComplete((_, _) -> loop.post(() -> {
-            signing = false;
-            if (abandoned) return;
-            extend(parcel, batch.join());
-            flush();
-        }));
+        environment.helper().execute(() -> loop.post(signedBy(work, parcel)));
+    }
+
+    /// Does the work, and returns what the loop must do next. A signer's failure belongs on the loop too.
+    private Runnable signedBy(Supplier<Batch> work, Parcel parcel) {
+        try {
+            Batch batch = work.get();
+            return () -> {
+                signing = false;
+                if (abandoned) return;
+                extend(parcel, batch);
+                flush();
+            };
+        } catch (RuntimeException | Error failure) {
+            return () -> {
+                throw failure;
+            };
+        }
     }
 
     private void extend(Parcel parcel, Batch batch) {
