@@ -13,7 +13,7 @@ each bug has a scenario that does not depend on luck.
 | While the code was made faster, with rotations, suspensions and new banks added | about 30,000, over many builds | 4 | Tidying that held up votes (1), and a drill that threw (3) |
 | Sixth | 100,000 | 0 | |
 | Seventh, after a last change to pacing | 100,000 | 0 | |
-| With the restart ceremony added | over 1,500 that reach it | 20 | Three bugs in the ceremony (7), a wiped node that shunned archives (1), and plots that were wrong (12) |
+| With the restart ceremony added | over 1,500 that reach it | 21 | Three bugs in the ceremony (7), a wiped node that shunned archives (1), and plots that were wrong (13) |
 
 No seed has shown a fork, a repeated payment, a wrong answer or an offence by an honest key. Two bugs lost certified blocks,
 one let a single liar stop the ledger, two stalled a bare quorum, two left nodes behind for good, two left a read unavailable,
@@ -172,6 +172,7 @@ to its ceiling for good. The quickest time now rises by 10 ms a second. The test
 | 10307 | A node wiped five times in ten seconds met the limit on fresh voting keys, which lifts with ledger time, while two of four clocks held that still | Clocks are set alike in the last stage, but only after nodes have caught up and only if one has met that limit |
 | 121, 1940 and 12653 | The drill `slander` itself threw: without its identity key, when aimed at a node that joined after the genesis, and when its victim had lost its seat | It gets the key and a founding member, and forges for any seat |
 | 27, 3628, 7462 and nine more | The worst day left a liar cut off, asked for blocks that f+1 lost disks may take with them, or met a refusal that tells the operator what to do | It heals the network, plans on a node that holds blocks, and needs enough banks for a committee |
+| 29058 | The worst day wiped every archive after the one survivor had pruned, and then expected a gateway to fetch its chain | The run ends there. [security.md](../docs/security.md#beyond-f) names this limit |
 | Swaps | The simulated network did not deliver a node's messages to itself, as the real one does, so four members could not replace one of them | Delivered |
 | Mutants | Two removals seemed caught by seed 198, which failed without them too | The script runs the seed again without the removal |
 | `simulate` | A seed that could not be set up ended its thread, and the command reported the few seeds that had passed | It counts as a failure |

@@ -270,7 +270,8 @@ public final class Consortium {
                 held, () -> "no honest node holds block " + firstMissingBlock() + "\n" + describe());
     }
 
-    private long firstMissingBlock() {
+    /// The lowest height whose block no honest node that is up holds.
+    public long firstMissingBlock() {
         var ranges = nodes.stream()
                 .filter(node -> node.isUp() && checker().trusts(node.identityName()))
                 .flatMap(node -> node.replica().follower().blocks().holdings().ranges().stream())

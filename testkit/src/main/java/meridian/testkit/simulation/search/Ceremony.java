@@ -46,7 +46,8 @@ public final class Ceremony {
     }
 
     /// Holds the ceremony and starts everything, and says whether the run can go on. It cannot if the plan rightly
-    /// drops a block that only a lost member had signed, since the checker cannot take a block back.
+    /// drops a block that only a lost member had signed, since the checker cannot take a block back. Nor can it if
+    /// old blocks went with the disks, since a gateway may need them to open.
     public boolean hold() {
         consortium.banks().forEach(bank -> bank.gateways().forEach(Host::kill));
         List<Report.Signed> reports = roster.banks().stream().map(this::report).toList();
@@ -57,11 +58,12 @@ public final class Ceremony {
                 .filter(node -> consortium.checker().trusts(node.name()))
                 .max(Comparator.comparingLong(Ceremony::newestBlock))
                 .orElseThrow();
+        boolean lostHistory = consortium.firstMissingBlock() <= newestBlock(planner);
         Plan plan = planner.whileStopped(stopped -> new Rehearsal(stopped, nowMillis).plan(reports, List.of()));
         CERTIFIED_IS_TRUE.require(
                 plan.last().height() > consortium.height(),
                 () -> "the ceremony ends at " + plan.last() + ", though " + consortium.height() + " was certified");
-        if (plan.last().height() <= consortium.chain().height()) return false;
+        if (lostHistory || plan.last().height() <= consortium.chain().height()) return false;
 
         consortium.checker().restarted(finish(planner, plan));
         for (SimNode node : dice.some(dice.nextInt(nodes().size()), nodes())) {
