@@ -45,8 +45,6 @@ public final class GatewayProcess implements AutoCloseable {
     private final Map<String, Tenant> tenants = new LinkedHashMap<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-    private final CompletableFuture<Void> firstOpening = new CompletableFuture<>();
-
     private GatewayProcess() {}
 
     public static GatewayProcess start(Path settingsFile, ClientSettings tuning) {
@@ -116,7 +114,6 @@ public final class GatewayProcess implements AutoCloseable {
 
     private Tenant admit(HostedBank bank, HostedGateway hosted, DirectoryFile directory, Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        var _ = hosted.opened().thenAccept(firstOpening::complete);
         var tenant = new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, metrics);
         tenants.put(bank.bank(), tenant);
         return tenant;
@@ -150,11 +147,6 @@ public final class GatewayProcess implements AutoCloseable {
         Tenant tenant = tenants.get(bank);
         if (tenant == null) throw new IllegalArgumentException("this process does not host " + bank);
         return tenant.gateway();
-    }
-
-    /// Completes when one of its gateways first becomes its bank's writer.
-    CompletableFuture<Void> firstOpening() {
-        return firstOpening.copy();
     }
 
     /// Completes with the cause when a bank's gateway has stopped by itself.

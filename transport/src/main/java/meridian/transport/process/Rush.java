@@ -17,8 +17,7 @@ public final class Rush {
     /// The niceness of a member, and of anything once the rush is over.
     public static final int NEEDED_FIRST = 0;
 
-    /// A gateway has a ninth of a member's weight. It is needed too, but one that is up before the quorum only spends
-    /// the CPU on turning its callers away.
+    /// A ninth of a member's weight.
     public static final int NEEDED_NEXT = 10;
 
     /// A node with no seat runs on what the others leave.
@@ -27,6 +26,8 @@ public final class Rush {
     private static final boolean IS_ON = Boolean.getBoolean("meridian.rush");
     private static final Duration LENGTH = Duration.ofSeconds(15);
     private static final Duration HEIGHT = Duration.ofSeconds(9);
+    private static final Duration MEMBER_LOADS = Duration.ofSeconds(4);
+    private static final Duration QUORUM_FORMS = Duration.ofSeconds(7);
     private static final long START_NANOS = System.nanoTime();
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Path SESSION = Path.of("/proc/self/autogroup");
@@ -43,7 +44,15 @@ public final class Rush {
     /// Whether the members are probably still loading. Heavy work slows them even at a low priority, because cores
     /// share their caches, and two virtual ones are often one.
     public static boolean isAtItsHeight() {
-        return IS_ON && System.nanoTime() - START_NANOS < HEIGHT.toNanos();
+        return IS_ON && isYoungerThan(HEIGHT);
+    }
+
+    /// The niceness of a gateway. One that is up before the quorum only spends CPU on turning callers away. But its
+    /// bank needs it even on the slowest host, whose member the quorum can do without, so it soon asks for more.
+    /// That goes by the clock, because a gateway that got its share back sooner would starve its neighbours.
+    public static int ofGateway() {
+        if (isYoungerThan(MEMBER_LOADS)) return NEEDED_NEXT;
+        return isYoungerThan(QUORUM_FORMS) ? NEEDED_NEXT / 2 : NEEDED_FIRST;
     }
 
     /// Runs a task that returns at once: after the rush, or now if there is none.
@@ -81,6 +90,10 @@ public final class Rush {
         } catch (IOException tooSoon) {
             return false;
         }
+    }
+
+    private static boolean isYoungerThan(Duration age) {
+        return System.nanoTime() - START_NANOS < age.toNanos();
     }
 
     private static void inBackground(Runnable task) {
