@@ -42,10 +42,26 @@ had the excuse for openings that is described below.
 In the third row's run at 1,000,000/s, four machines' disks were capped by mistake for the first eight seconds. Its
 later peaks were as high, and came every eight seconds with the snapshots.
 
-The last two rows are a real trade-off. A window that shrinks and never reopens serves the small bank best. But it
-settles just wide enough for the load, so each snapshot builds a backlog, and fair queueing puts all of that on the
-largest bank. We chose the steady rate: overload begins at 25 times the design's peak, and both versions miss the small
-bank's target of twice its calm p99. Reopening only after a second without a backlog might give both, and was not tried.
+The last two rows looked like a real trade-off: a window that never reopens serves the small bank, and one that reopens
+keeps a steady rate. It was a bug. A block that had reached its own size limit did not count as a backlog, so under
+overload the window reopened as fast as it was narrowed.
+
+## How fast to narrow, and to what
+
+Twelve machines, the same for every row, though their speed varied with other tenants. One run for each figure. Execution
+and the gateways became faster along the way, so only neighbouring rows compare. Overload is 3.4 to 3.8 million offered.
+
+| The window | Steady load: p99 | Overload: carried, and the small bank's p99 |
+|---|---|---|
+| Steered to 40 ms, a full block counts as a backlog | 175 ms at 1,400,000/s | 1,572,000/s, 136 ms |
+| To 30 ms | 643 ms at 1,700,000/s | |
+| To 30 ms, four times as slowly | 192 ms at 1,700,000/s | 2,062,000/s, 132 ms |
+| To 18 ms, as slowly | | 1,693,000/s, 172 ms. That bank's machine was out of CPU; small banks on others had 119 to 122 |
+
+A trace of each block explained the second row. Near the limit any hiccup makes a backlog, and a quick controller answered
+by narrowing the window from 8 to 5 MB within half a second. Fair queueing then left the whole backlog to the largest bank.
+With a quarter of the traffic it waited four times as long as all would have waited together, and its wait is the p99. A slow
+controller lets a hiccup through the open window, and still settles a lasting overload within a few seconds.
 
 ## What went wrong on the way
 
@@ -57,11 +73,19 @@ After `918b3ee` the same run worked off its cold start and ended under 100 ms, a
 **A cold start made every bank look guilty.** Three members that fell behind together fetched whole blocks, and the leader
 relayed for all 30 banks. A request that names more than ten banks now counts against none.
 
-**A starting gateway is still taken for a cheat.** Its first batches reach some members before it has connected to the
-others, so its bank is relayed for ten seconds. That costs nothing at 60,000/s, and starves a bank that sends 300,000/s.
-Excusing the opening batch cut the count only from about 30 banks to 18. Forgiving every first offence let a bank that
-really leaves members out depose the leader, which a scenario caught. Neither was kept. At 1,300,000/s the largest bank
-also climbed the whole ladder of holds once, and that is the 3.0 s in the table.
+**A late bank was taken for a cheat.** A bank whose batches had to be fetched was held back for 15, 30, 60 and 120 ms, and
+then relayed at a limited rate for ten seconds. The leader was guessing how late the bank was, and a wrong guess starved
+it: that is the 3.0 s in the first table. Excusing a gateway's opening batch cut the number of relayed banks after a start only from
+about 30 to 18. Forgiving every first offence let a bank that really leaves members out depose the leader, which a scenario
+caught. Neither was kept. The members know what they hold, so now they say it, every 10 ms, and the leader waits exactly until
+a quorum has the batch (`b68e40f`). The ladder is gone, and the penalty costs an honest bank about 15 ms and none of its rate.
+
+**A leader that executed slowly starved the two largest banks.** In one run at 1,700,000/s they got a tenth of their rate
+for 40 s, while the core was half idle and the other 28 had a p99 of 140 ms or less. We blamed the gateways, as we rightly had twice
+before. But the trace showed batches waiting 5 s in the leader's pool behind a gap, and that leader executing a second
+behind the quorum. A pool kept each batch until its own node had executed it, so it overflowed, and dropped what came
+next. Voters did not object, because the leader ordered all that they relayed. A pool now lets go on a certificate too.
+Making such a leader resign would also have worked, but would have left lagging voters to fetch what they had dropped.
 
 **Padding was counted on a timer,** so blocks that became final between two ticks were missed. The scenario passed by its
 timing, and failed when an unrelated interval changed. It is now counted where a block is voted for.

@@ -13,6 +13,7 @@ import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.pool.ActPool;
+import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// What one view's leader owes: the batches and acts that it has not ordered. It times the leader and never a bank: a
 /// leader is blamed only for a batch that was next in its chain and that this node has handed over in person.
 final class Debts {
-    private static final int RELAY_BYTES = 256 << 10;
-    private static final int RELAY_BATCHES = 256;
+
     private static final long ACT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /// Shorter than a suspicion lasts, so that a leader cannot keep the voters' doubts from overlapping.
@@ -108,7 +108,8 @@ final class Debts {
     /// Hands the leader a bank's next batches, in case the bank left it out, and returns the sequence that they reach.
     private long relay(int bank, ChainHead from) {
         ChainHead head = from;
-        for (int bytes = 0; bytes < RELAY_BYTES && head.sequence() - from.sequence() < RELAY_BATCHES; ) {
+        for (int bytes = 0;
+                bytes < BatchPool.RELAY_BYTES && head.sequence() - from.sequence() < BatchPool.RELAY_BATCHES; ) {
             Pooled next = shared.batches().next(bank, head);
             if (next == null) break;
             seat.send(shared.leaderSeat(), new RelayedBatch(next.batch()));

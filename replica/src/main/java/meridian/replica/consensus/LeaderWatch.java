@@ -3,6 +3,8 @@ package meridian.replica.consensus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LongSummaryStatistics;
+import java.util.TreeMap;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Vote;
@@ -94,13 +96,21 @@ final class LeaderWatch {
         return !blocks.isEmpty() && seat.now() - blocks.getFirst().sinceNanos() > timeoutNanos;
     }
 
+    /// A stream of batches also waits for the leader to hear that a quorum holds it, so it is allowed twice as long.
     private void timeBatches(Link link, long arrivedNanos) {
-        long promptNanos = shared.patience().promptNanos();
+        var waitsByBank = new TreeMap<Integer, LongSummaryStatistics>();
         for (Hash hash : link.header.batches()) {
             Pooled pooled = shared.batches().get(hash);
             if (pooled == null || pooled.arrivedNanos() - enteredNanos < 0) continue;
-            tardiness.sampleBatch(pooled.batch().bank(), arrivedNanos - pooled.arrivedNanos() > promptNanos);
+            waitsByBank
+                    .computeIfAbsent(pooled.batch().bank(), _ -> new LongSummaryStatistics())
+                    .accept(arrivedNanos - pooled.arrivedNanos());
         }
+        long promptNanos = shared.patience().promptNanos();
+        waitsByBank.forEach((bank, waits) -> {
+            boolean stream = waits.getCount() >= Shortcuts.UNCLAIMED_BATCHES;
+            tardiness.sampleBatch(bank, waits.getMax() > (stream ? 2 : 1) * promptNanos);
+        });
     }
 
     boolean isGone() {

@@ -11,7 +11,7 @@ import java.util.Deque;
 /// Blocks grow with the delay, because a transfer costs less in a large one. And the window holds the delay near a
 /// target, so that a backlog waits in the pools, where banks are served fairly, and not in the members' pipelines.
 final class Pace {
-    private static final long TARGET_DELAY_NANOS = Duration.ofMillis(30).toNanos();
+    private static final long TARGET_DELAY_NANOS = Duration.ofMillis(25).toNanos();
     private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int BLOCKS_PER_DELAY = 3;
     private static final int MAX_WINDOW_BYTES = Voter.MAX_UNCERTIFIED_BYTES / 2;

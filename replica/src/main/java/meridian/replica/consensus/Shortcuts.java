@@ -22,6 +22,10 @@ final class Shortcuts implements FairSelector.Gate {
     /// A busy leader relays only what a quorum has lacked for this long, since late batches are then the usual case.
     static final long MAX_HOLD_NANOS = Duration.ofMillis(120).toNanos();
 
+    /// A block has at most this many of one bank's batches that a quorum does not hold yet. The rest of a stream may
+    /// still be waiting for the voters' signature checks, and every other bank would wait with it.
+    static final int UNCLAIMED_BATCHES = 16;
+
     /// As long as voters remember congestion, so that they do not take a hold for censorship.
     private static final long BUSY_MEMORY_NANOS = LeaderWatch.CONGESTION_MEMORY_NANOS;
 
@@ -98,14 +102,16 @@ final class Shortcuts implements FairSelector.Gate {
     }
 
     @Override
-    public boolean lets(Pooled pooled, int bankBytesInBlock) {
+    public boolean lets(Pooled pooled, FairSelector.Taken taken) {
         Batch batch = pooled.batch();
         Standing bank = banks.get(batch.bank());
-        if (bank == null) return true;
-        if (!bank.forked.stands() && (!bank.missed.stands() || holdings.quorumClaims(batch))) return true;
+        boolean forked = bank != null && bank.forked.stands();
+        if (!forked && holdings.quorumClaims(batch)) return true;
+        if (taken.batches() >= UNCLAIMED_BATCHES) return false;
+        if (bank == null || !(forked || bank.missed.stands())) return true;
         long now = seat.now();
         boolean held = now - busyUntilNanos < 0 && now - pooled.arrivedNanos() < MAX_HOLD_NANOS;
-        if (held || bankBytesInBlock > 4 * FREE_BYTES) return false;
+        if (held || taken.bytes() > 4 * FREE_BYTES) return false;
         if (!bank.relayed.equals(batch.hash())) {
             seat.broadcast(new RelayedBatch(batch));
             bank.relayed = batch.hash();

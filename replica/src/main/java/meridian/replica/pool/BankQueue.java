@@ -31,20 +31,31 @@ final class BankQueue {
         this.allBanks = allBanks;
     }
 
-    /// Adds a batch if there is room, or if it is `urgent`: then the newest make room, so that a bank cannot stuff a
-    /// leader's queue and have it blamed for ignoring the batch that counts.
-    boolean add(Pooled pooled, boolean urgent) {
+    /// For an awaited batch the newest make room, and the relayed ones behind it have a reserve. So a bank
+    /// cannot stuff a leader's queue and have it blamed for ignoring the batches that count.
+    boolean add(Pooled pooled, BatchPool.Source source) {
         Batch batch = pooled.batch();
+        boolean urgent = source == BatchPool.Source.AWAITED;
         Pooled known = inArrivalOrder.get(batch.hash());
         if (known != null && urgent) indexFor(batch).put(batch.header().predecessor(), known);
-        if (known != null || isSpent(batch) || (full && !urgent)) return false;
-        if (full) makeRoom();
+        if (known != null || isSpent(batch) || !hasRoomFor(source)) return false;
+        if (full && urgent) makeRoom();
         inArrivalOrder.put(batch.hash(), pooled);
         allBanks.put(batch.hash(), pooled);
         if (urgent) indexFor(batch).put(batch.header().predecessor(), pooled);
         else indexFor(batch).putIfAbsent(batch.header().predecessor(), pooled);
         account(batch.sizeBytes());
         return true;
+    }
+
+    private boolean hasRoomFor(BatchPool.Source source) {
+        return switch (source) {
+            case BANK -> !full;
+            case RELAYED ->
+                bytes < MAX_BYTES + BatchPool.RELAY_BYTES
+                        && inArrivalOrder.size() < MAX_BATCHES + BatchPool.RELAY_BATCHES;
+            case AWAITED -> true;
+        };
     }
 
     private void makeRoom() {

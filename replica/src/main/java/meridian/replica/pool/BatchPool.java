@@ -14,6 +14,19 @@ import org.jspecify.annotations.Nullable;
 /// The batches that banks have sent and that are neither executed nor certified yet, bounded for each bank. Confined to
 /// the ordering loop, except where a method says otherwise.
 public final class BatchPool {
+    /// The most that a member hands the leader of one bank's backlog at a time.
+    public static final int RELAY_BYTES = 256 << 10;
+
+    public static final int RELAY_BATCHES = 256;
+
+    public enum Source {
+        BANK,
+        /// By another member.
+        RELAYED,
+        /// Relayed, and the very batch that this leader's chain is waiting for.
+        AWAITED
+    }
+
     private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
     private final Map<Hash, Pooled> byHash = new HashMap<>();
 
@@ -24,10 +37,8 @@ public final class BatchPool {
     }
 
     /// Admits a batch whose key is in force and whose signature is valid.
-    ///
-    /// @param urgent whether it is the very batch that its chain is waiting for
-    public boolean add(Pooled pooled, boolean urgent) {
-        return queue(pooled.batch().bank()).add(pooled, urgent);
+    public boolean add(Pooled pooled, Source source) {
+        return queue(pooled.batch().bank()).add(pooled, source);
     }
 
     public @Nullable Pooled get(Hash hash) {

@@ -18,10 +18,19 @@ import meridian.protocol.chain.Limits;
 public final class FairSelector {
     /// May hold a bank's next batch back for now.
     public interface Gate {
-        boolean lets(Pooled pooled, int bankBytesInBlock);
+        boolean lets(Pooled pooled, Taken taken);
     }
 
-    private record Candidate(long turn, Pooled pooled, ChainHead head, int bankBytesInBlock) {}
+    /// What one bank has in the block so far.
+    public record Taken(int batches, int bytes) {
+        private static final Taken NOTHING = new Taken(0, 0);
+
+        private Taken and(Batch batch) {
+            return new Taken(batches + 1, bytes + batch.sizeBytes());
+        }
+    }
+
+    private record Candidate(long turn, Pooled pooled, ChainHead head, Taken taken) {}
 
     private static final Comparator<Candidate> ORDER = Comparator.comparingLong(Candidate::turn)
             .thenComparingInt(candidate -> candidate.pooled().batch().sizeBytes());
@@ -39,29 +48,30 @@ public final class FairSelector {
     /// @param assuredBytes how much each bank may add once the budget is spent
     public List<Batch> select(Heads heads, long budgetBytes, IntToLongFunction assuredBytes, Gate gate) {
         var candidates = new PriorityQueue<>(ORDER);
-        for (int bank = 0; bank < heads.byBank().size(); bank++) offer(candidates, bank, heads.of(bank), 0);
+        for (int bank = 0; bank < heads.byBank().size(); bank++) offer(candidates, bank, heads.of(bank), Taken.NOTHING);
         var selected = new ArrayList<Batch>();
         long bytes = 0;
         while (selected.size() < Limits.BLOCK_BATCHES && !candidates.isEmpty()) {
             Candidate next = candidates.remove();
             Batch batch = next.pooled().batch();
             boolean inBudget = bytes < budgetBytes;
-            boolean assured = next.bankBytesInBlock() + batch.sizeBytes() <= assuredBytes.applyAsLong(batch.bank());
+            Taken taken = next.taken().and(batch);
+            boolean assured = taken.bytes() <= assuredBytes.applyAsLong(batch.bank());
             if (!(inBudget || assured) || bytes + batch.sizeBytes() > Limits.BLOCK_BYTES) continue;
-            if (!gate.lets(next.pooled(), next.bankBytesInBlock())) continue;
+            if (!gate.lets(next.pooled(), next.taken())) continue;
             selected.add(batch);
             bytes += batch.sizeBytes();
             if (inBudget) turn = next.turn();
             nextTurns.put(batch.bank(), next.turn() + batch.sizeBytes());
             ChainHead head = Objects.requireNonNull(next.head().after(batch));
-            offer(candidates, batch.bank(), head, next.bankBytesInBlock() + batch.sizeBytes());
+            offer(candidates, batch.bank(), head, taken);
         }
         return selected;
     }
 
-    private void offer(Queue<Candidate> candidates, int bank, ChainHead head, int bankBytesInBlock) {
+    private void offer(Queue<Candidate> candidates, int bank, ChainHead head, Taken taken) {
         Pooled next = pool.next(bank, head);
         if (next == null) return;
-        candidates.add(new Candidate(Math.max(turn, nextTurns.getOrDefault(bank, 0L)), next, head, bankBytesInBlock));
+        candidates.add(new Candidate(Math.max(turn, nextTurns.getOrDefault(bank, 0L)), next, head, taken));
     }
 }

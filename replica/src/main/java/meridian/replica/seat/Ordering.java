@@ -32,6 +32,7 @@ import meridian.replica.consensus.Seat;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
+import meridian.replica.pool.BatchPool.Source;
 import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
 import meridian.replica.port.Part;
@@ -211,7 +212,9 @@ public final class Ordering implements Part {
         switch (message) {
             case RelayedBatch(var batch)
             when term != null && term.seat().others().contains(from) -> {
-                admit(new Pooled(batch, arrivedNanos), term.consensus().awaits(batch));
+                admit(
+                        new Pooled(batch, arrivedNanos),
+                        term.consensus().awaits(batch) ? Source.AWAITED : Source.RELAYED);
                 advance();
             }
             case OfferAct(var act) when term != null -> actDesk.offer(from, act);
@@ -222,11 +225,11 @@ public final class Ordering implements Part {
     }
 
     private void admitChecked(Pooled pooled) {
-        if (admit(pooled, false)) checks.pooled(pooled.batch());
+        if (admit(pooled, Source.BANK)) checks.pooled(pooled.batch());
     }
 
-    private boolean admit(Pooled pooled, boolean urgent) {
-        boolean added = standing != null && standing.mayPay(pooled.batch()) && batches.add(pooled, urgent);
+    private boolean admit(Pooled pooled, Source source) {
+        boolean added = standing != null && standing.mayPay(pooled.batch()) && batches.add(pooled, source);
         if (term != null) term.consensus().arrived(pooled.batch());
         return added;
     }

@@ -2,19 +2,23 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static meridian.testkit.scenario.Plots.assertServes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.wire.Reader;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Traffic;
 import org.junit.jupiter.api.Test;
 
 /// A bank sends more than the members can check, and none of it can be ordered. Members allow a leader for their own
@@ -37,6 +41,28 @@ class HostileBankTest {
     @Test
     void norDoesAStreamOfRivalsThatAreWellSigned() {
         assertLeavesAFrozenLeaderDespite(List.of(unorderable(1), unorderable(2)));
+    }
+
+    @Test
+    void aBankThatStuffsTheLeadersPoolCannotHaveItBlamedForItsBacklog() {
+        new Traffic(consortium, Traffic.Mix.TRANSFERS).start(consortium.banks().subList(0, 2), 50);
+        consortium.runFor(ofMillis(200));
+        for (int id = 0; id < 2 * Limits.WINDOW_BATCHES; id++) {
+            rogue.submit(unorderable(id), List.of(consortium.leader()));
+            if (id % 1000 == 0) consortium.runFor(ofMillis(20));
+        }
+        consortium.runFor(ofMillis(200));
+        ChainHead head = consortium.chain().headOf(rogue.bank());
+        for (int id = 0; id < 900; id++) {
+            Batch batch = rogue.sign(head, List.of(new Operation.Cancel(new UUID(1, id))));
+            rogue.submit(batch, consortium.voters());
+            head = requireNonNull(head.after(batch));
+        }
+
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(1, consortium.view());
+        assertEquals(head, consortium.chain().headOf(rogue.bank()));
     }
 
     private void assertLeavesAFrozenLeaderDespite(List<Batch> batches) {
