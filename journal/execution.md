@@ -81,9 +81,60 @@ included. We did not tell those three changes apart.
 Two things grew faster than needed. A snapshot was written in at most 5 s whatever its size, and is now written at the
 same pace as a small one. And a member on its own machine would have touched 15 GB of heap, which is now 10.
 
+## The one thread that applies
+
+Members then fell behind at 1,400,000/s with a third of their cores idle. On a slow machine the execution thread spent
+about 300 ns applying a transfer, and then 180 more on its share of the feeds.
+
+| Change | Evidence |
+|---|---|
+| The feeds are digested by a second thread that follows batch by batch. The first does what is left, so it never waits for one that has not begun | With the next row, a block of 25,000 without a root took 6.0 and 7.2 ms instead of 13.9 and 13.2 |
+| A plain transfer is parsed by a short path, and arrays replace `ByteBuffer`s | Not timed alone |
+| A pool of our own | The common pool's threads made new hashers again and again: 2% of their samples |
+| A member under load [copies a snapshot at once](state-tree.md#snapshots) | The seconds after each freeze were 16% slower |
+
+`bench-ledger` with blocks of 25,000, on five cores of three virtual machines with busy hosts, the two versions in turn:
+
+| Million transfers/s | Before (`1ac23b2`) | After (`94c9cf3`) |
+|---|---|---|
+| A fixed heap, as a member has | 1.80, 1.85; 1.85, 2.29; 1.40, 1.52 | 2.60, 2.71; 3.26, 3.62; 2.09, 2.51 |
+| A heap that grows, some minutes earlier (`ac7cc22` on the first machine) | 1.27, 1.35, 1.21; 1.15, 1.27; 1.04, 0.98 | 2.24, 1.82, 1.68; 1.74, 1.57; 1.26, 1.41 |
+
+With the fixed heap that is 44 to 76% more in each pair, for 16 to 30% less CPU. The aim of 3,000,000/s is met on one
+machine of three. Small blocks and their replay did not change beyond the noise, which is large: the same run takes
+either about 0.55 ms a block or about 1.0, in both versions. We suspect a busy twin of the core. It was not the race
+for vectors, which was won within a second in eight starts of nine, and after three in the other.
+
+### Hashing while the next block is applied
+
+A root stops execution for 9 to 12 ms in every 50. Two thirds of that is for leaves, and most were last changed by an
+earlier block. So we had other cores hash those leaves and their parents while a block was applied, leaving out all that
+this block would touch. It gave the same roots. On the first machine, with blocks of 10,000:
+
+| Version | Cores | Million/s, without and with | A block with a root, ms | CPU |
+|---|---|---|---|---|
+| All such leaves are hashed | 5 | 1.96, 2.53 | 12.0, 6.3 | Within the noise |
+| | 3 | 2.03, 1.56 | 13.4, 11.2 | +37% |
+| Only until the block is applied | 5 | 2.15, 2.18 | 10.8, 7.4 | +9% |
+| | 3 | 1.63, 1.51 | 16.2, 13.8 | +11% |
+
+The first version's figures are from separate processes, and the second's from turns within one. A leaf that changes
+again is hashed twice, so it wins only where cores are spare, and a member near its limit has about three. **It was not kept.**
+
+### Wrong guesses
+
+| Guess | Result |
+|---|---|
+| Accounts are prefetched badly | Five loops, two of them writing, and two window sizes all lay within 15%. 128 operations replaced 32 |
+| The layers between a transfer and its balances cost time | One flat method for plain transfers took 149 ns against 150 |
+| The last sixteen rounds waste time on the message schedule | Skipping it there was 11 to 18% slower |
+| Leaves are prefetched badly | Without any prefetch a block was 3 to 8% slower. Halving the group, or not fetching the leaves' hashes, gained up to 6% |
+
 ## What limits it now
 
-In large blocks half of the execution thread's time is applying, and a third of that is waiting for memory. The aim of
-2,500,000/s on five cores is met on one machine of three. The next step is to hash the inner nodes of
-one block while the next is applied, which needs no copy of the state, since those nodes read no account. It would help
-only while blocks queue, and reads and snapshots would have to wait for both. It is not built.
+Memory and hashing. On the first machine a dependent load takes 255 ns and independent ones 17 ns each, and a changed
+leaf is five or six cache lines. The tree is about 60% of execution's CPU in large blocks, and 40% of that is waiting.
+
+Without AVX-512 a block of 250 is two thirds SHA-256, at about 43 ns for each 64 bytes and 35 more for each message.
+Giving the JDK each message in one piece saved 13% of a node's hash. Interleaving four digests saved no more. The rest
+needs fewer roots, or SHA instructions on two messages at once, which Java cannot express.

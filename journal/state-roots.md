@@ -62,6 +62,7 @@ So the ledger does both. A block under 48 KiB, about 1,000 transfers, always has
 | Promise | How it is kept |
 |---|---|
 | A read is proved at a certified height, and never goes back | A balance waits for the next root. Heads, feeds and the roster do not wait |
+| A standby, which hashes once for each run of blocks, serves reads too | It stops at the next root in mid-run when a read waits for one. Before, the run had to end on a root |
 | A leader cannot starve reads by holding time still | Every eighth height has a root |
 | Snapshots and state transfer | They are taken only at heights with a root, which all nodes agree on |
 | Handovers and the restart ceremony | They need the roster's hash, which is in every summary |
@@ -71,10 +72,12 @@ The price: if the quorum is lost between two roots, no balance can be proved unt
 `SharedRootsTest` reads, restarts and fetches the state under such blocks. We also ran 300 simulator seeds with the
 threshold at zero, and all passed.
 
-## Not built
+## Not built, or not kept
 
 | Option | Why not |
 |---|---|
+| A root every 200 ms for blocks from 128 KiB (built in `cb38350`, and taken out) | On a slow machine the tree's share of a transfer's time fell from about 180 ns to 100. But a root then stopped execution for 20 to 27 ms instead of 11, and a block took up to 47. A small bank would feel that under overload |
+| Proving balances at the last root once the quorum is lost | The proof would be older than a height that the gateway has seen. A root that f+1 members sign outside the chain would do, for a second kind of certificate in every verifier |
 | A root only when a read asks for one | The leader would decide when reads are served, and gateways read all the time |
 | A small tree of recent changes, merged into the large one every second | By arithmetic about a quarter less hashing, for a second kind of proof in every verifier |
 | Watchers that each check only some roots | A wrong root at an unchecked height would prove false balances |

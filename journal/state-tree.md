@@ -74,6 +74,20 @@ only once, so nodes serve snapshots from disk.
 
 The first freeze in a process took 7 ms, most likely for loading classes and linking lambdas.
 
+Above a million transfers a second that reasoning fails: a large part of the leaves changes before it is read, and each
+costs execution a lock and an allocation. One sequential copy of all 255 MB on another thread takes 35 to 66 ms. We
+timed the 3 million transfers after a freeze, three times each way on five cores of two machines, with no disk:
+
+| Snapshot | Execution, mean and range in ms | CPU, ms |
+|---|---|---|
+| None | 1,350 (1,230 to 1,530) | 3,840 |
+| Read over two seconds | 1,580 (1,200 to 1,810) | 4,590 |
+| **Copied at once** | 1,360 (1,170 to 1,510) | 3,900 |
+
+So a member copies at once when the work since its last snapshot is twice the number of leaves. The copy is then written
+over a third of the time between snapshots instead of an eighth, which spares the disk and makes the snapshot usable
+about 1.7 s later. At ordinary rates, and on other nodes, the memory is worth more.
+
 ## History
 
 Keeping the history tree's nodes would take 1.6 GB a day at 300 blocks a second. A node keeps only the tree's right edge,
