@@ -1,8 +1,10 @@
 package meridian.replica.catchup;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Blocks;
@@ -24,6 +26,10 @@ final class BlockFetcher {
     private static final Duration MEMBER_GRACE = Duration.ofMillis(100);
     /// A source that replays ledger time at least this much faster than it passes is worth keeping.
     private static final int BRISK_SPEED = 3;
+    /// A watcher's source is often a watcher that is catching up itself, and checks every signature on the way.
+    private static final double WATCHER_BRISK_SPEED = 1.1;
+    /// A pace is hard to judge from a few large messages, and each change of source wastes one.
+    private static final int LAGGING_WATCHER_PATIENCES = 6;
     /// So many peers must lack the next block before a state transfer skips it, so that no liar can force one.
     private static final int DECLINES_FOR_GONE = 3;
 
@@ -34,7 +40,9 @@ final class BlockFetcher {
     private final Loop loop;
     private final Sources sources;
     private final RunVerifier verifier;
-    private final Set<Peer.Node> asked = new HashSet<>();
+    /// The first height of the last request that each peer has yet to answer.
+    private final Map<Peer.Node, Long> asked = new HashMap<>();
+
     private final Set<Peer.Node> lackingNext = new HashSet<>();
     private volatile Target target = Target.NONE;
     private volatile Peer.@Nullable Node source;
@@ -108,21 +116,23 @@ final class BlockFetcher {
 
     void onOffer(Peer.Node from, long height) {
         Peer.Node current = source;
-        boolean unanswered = current != null && asked.contains(current) && runsInFlight == 0 && isStalled();
+        boolean unanswered = current != null && asked.containsKey(current) && runsInFlight == 0 && isStalled();
         if (current != null && unanswered && height > reachedHeight() && !from.equals(current)) giveUpOn(current);
         if (isWanted()) choose();
         pull();
     }
 
     void onBlocks(Peer.Node from, Blocks message) {
-        if (!asked.remove(from) || !context.status().isFollowing()) return;
+        // If the answer to an earlier request counted, one repeated request would have all later blocks sent twice.
+        if (!asked.remove(from, message.first()) || !context.status().isFollowing()) return;
         long last = message.first() + message.records().size() - 1;
-        if (message.first() <= reachedHeight() + 1 && last > reachedHeight()) accept(from, message, last);
+        long next = reachedHeight() + 1;
+        if (message.first() <= next && last >= next) accept(from, withoutBlocksBelow(next, message), last);
         pull();
     }
 
     void onDeclined(Peer.Node from, NoBlocks message) {
-        if (message.first() != reachedHeight() + 1 || !asked.remove(from)) return;
+        if (message.first() != reachedHeight() + 1 || asked.remove(from) == null) return;
         if (!message.busy()) lackingNext.add(from);
         nextBlockIsGone = lackingNext.size() >= Math.min(DECLINES_FOR_GONE, sources.answering(_ -> true));
         giveUpOn(from);
@@ -142,6 +152,13 @@ final class BlockFetcher {
         if (current != null && mayBeLost) asked.remove(current);
         if (context.isMember() && !isWanted()) source = null;
         pull();
+    }
+
+    /// After a change of source, its first answer may overlap the old one's last.
+    private static Blocks withoutBlocksBelow(long height, Blocks message) {
+        var rest = message.records()
+                .subList((int) (height - message.first()), message.records().size());
+        return new Blocks(height, message.follows(), message.partial(), message.handovers(), rest, message.anchor());
     }
 
     private void accept(Peer.Node from, Blocks message, long last) {
@@ -181,7 +198,7 @@ final class BlockFetcher {
         Peer.Node current = source;
         if (current == null) {
             sources.probeSome(candidates(), Catchup.WIDE_PROBES);
-        } else if (asked.add(current)) {
+        } else if (asked.putIfAbsent(current, reachedHeight() + 1) == null) {
             askedNanos = loop.nanoTime();
             context.send(current, WantBlocks.following(context.epoch(), reachedHeight() + 1));
         }
@@ -197,9 +214,12 @@ final class BlockFetcher {
     }
 
     private void choose() {
+        if (isWatcher() && isFed() && target.isFarAheadOf(context.status())) return;
         long minHeight = target.isFarAheadOf(context.status()) ? (reachedHeight() + target.height() + 1) / 2 : 0;
         if (context.isMember()) minHeight = Math.max(minHeight, reachedHeight() + 1);
         Peer.Node chosen = sources.best(candidates(), source, minHeight);
+        // When many watchers lag, the few nodes that are well ahead have no room for them, so they draw on each other.
+        if (chosen == null && isWatcher()) chosen = sources.best(candidates(), source, reachedHeight() + 1);
         if (chosen == null || chosen.equals(source)) return;
         source = chosen;
         asked.remove(chosen);
@@ -214,7 +234,8 @@ final class BlockFetcher {
         if (due != null && current != null && loop.nanoTime() - due.sinceNanos() >= allowanceNanos()) {
             long gainedNanos = Duration.ofMillis(Math.min(status.certifiedTimeMillis() - due.ownTimeMillis(), 1 << 30))
                     .toNanos();
-            if (gainedNanos < BRISK_SPEED * (loop.nanoTime() - due.sinceNanos())) giveUpOn(current);
+            double speed = isWatcher() ? WATCHER_BRISK_SPEED : BRISK_SPEED;
+            if (gainedNanos < speed * (loop.nanoTime() - due.sinceNanos())) giveUpOn(current);
             due = null;
         }
         if (due == null && target.height() > reachedHeight()) {
@@ -223,7 +244,12 @@ final class BlockFetcher {
     }
 
     private long allowanceNanos() {
-        return context.patienceNanos() * (target.isFarAheadOf(context.status()) ? 2 : 1);
+        if (!target.isFarAheadOf(context.status())) return context.patienceNanos();
+        return context.patienceNanos() * (isWatcher() && isFed() ? LAGGING_WATCHER_PATIENCES : 2);
+    }
+
+    private boolean isWatcher() {
+        return context.follower().audits();
     }
 
     private void giveUpOn(Peer.Node peer) {

@@ -72,6 +72,28 @@ class RelayTest {
     }
 
     @Test
+    void oneRepeatedAnswerDoesNotHaveEveryLaterBlockSentTwice() {
+        Consortium consortium = busy(plan(3).standbys(1).watchers(1));
+        SimNode watcher = consortium.node("watcher-1");
+        advance(consortium, 50);
+        watcher.pause();
+        advance(consortium, 250);
+        var firsts = new ArrayList<Long>();
+        consortium.network().delay(envelope -> envelope.isTo(watcher), ofMillis(20));
+        consortium.network().alter(envelope -> {
+            if (!envelope.isTo(watcher) || !(envelope.message() instanceof Blocks blocks))
+                return List.of(envelope.message());
+            firsts.add(blocks.first());
+            return firsts.size() == 1 ? List.of(blocks, blocks) : List.of(blocks);
+        });
+        consortium.startAll();
+        awaitCurrent(consortium, ofSeconds(5), List.of(watcher));
+
+        assertTrue(firsts.size() > 5);
+        assertEquals(firsts.stream().distinct().toList(), firsts);
+    }
+
+    @Test
     void aFollowerLeavesASourceThatTricklesAndReturnsToItsParentLater() {
         Consortium consortium = busy(plan(4).standbys(2).watchers(1));
         SimNode parent = consortium.node("standby-1");
