@@ -2,6 +2,7 @@ package meridian.cli.banking;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -117,7 +118,10 @@ public final class FeedCommand implements Subcommand {
                 for (String field; (field = json.nextName()) != null; json.skipChildren()) {
                     json.nextToken();
                     int column = COLUMNS.indexOf(field);
-                    if (column >= 0) cells[column] = json.getValueAsString("");
+                    if (column < 0) continue;
+                    String text = json.getValueAsString("");
+                    // As a number, so that its minus sign is not taken for the start of a formula.
+                    cells[column] = field.equals("change") ? new BigDecimal(text) : text;
                 }
                 out.row(cells);
             }

@@ -5,6 +5,10 @@ import static java.util.stream.Collectors.joining;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import picocli.CommandLine.Command;
@@ -17,7 +21,6 @@ import tools.jackson.databind.JsonNode;
         name = "status",
         description = "Show the height, the committee, each node's lag, and why progress has stopped.")
 public final class StatusCommand implements Subcommand {
-    private static final String ROW = "%-12s %-5s %-10s %10s %7s  %s";
 
     @Mixin
     ClusterOption dir = new ClusterOption();
@@ -47,9 +50,14 @@ public final class StatusCommand implements Subcommand {
             if (!stall.path("call").isEmpty()) out.println("Banks to call: " + listed(stall.path("call")));
         }
         out.println();
-        out.println(ROW.formatted("NAME", "BANK", "ROLE", "HEIGHT", "LAG", "STATE"));
+        printAligned(rowsOf(status), out);
+    }
+
+    private static List<List<String>> rowsOf(JsonNode status) {
+        var rows = new ArrayList<List<String>>();
+        rows.add(List.of("NAME", "BANK", "ROLE", "HEIGHT", "LAG", "STATE"));
         for (JsonNode node : status.path("nodes")) {
-            out.println(ROW.formatted(
+            rows.add(List.of(
                     text(node, "name"),
                     text(node, "bank"),
                     text(node, "role"),
@@ -60,8 +68,17 @@ public final class StatusCommand implements Subcommand {
         for (JsonNode gateway : status.path("gateways")) {
             String state =
                     gateway.path("serving").asBoolean() ? "up" : isUp(gateway) ? "up, not serving" : down(gateway);
-            out.println(ROW.formatted(text(gateway, "name"), "", "gateway", "", "", state));
+            rows.add(List.of(text(gateway, "name"), "", "gateway", "", "", state));
         }
+        return rows;
+    }
+
+    private static void printAligned(List<List<String>> rows, PrintWriter out) {
+        IntUnaryOperator width = column ->
+                rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow();
+        String format = "%%-%ds  %%-%ds  %%-%ds  %%%ds  %%%ds  %%s"
+                .formatted(IntStream.range(0, 5).map(width).boxed().toArray());
+        rows.forEach(row -> out.println(format.formatted(row.toArray())));
     }
 
     private static String stateOf(JsonNode node) {

@@ -2,6 +2,7 @@ package meridian.cli.csv;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class CsvOutput {
     }
 
     private static Object defused(@Nullable Object cell) {
+        if (cell instanceof BigDecimal amount) return amount.toPlainString();
         if (cell instanceof Number) return cell;
         String text = cell == null ? "" : cell.toString();
         return !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ? "'" + text : text;

@@ -35,9 +35,9 @@ public final class UpCommand implements Subcommand {
         new Startup(cluster).bringUp(cluster.localProcesses());
         Terminal.out()
                 .printf(
-                        "%d nodes and the gateways of %d banks are serving; see %s%n",
-                        cluster.nodes().size(),
-                        cluster.gateways().size(),
+                        "%s and the gateways of %s are serving; see %s%n",
+                        counted(cluster.nodes().size(), "node"),
+                        counted(cluster.gateways().size(), "bank"),
                         dir.dir().resolve("cluster.json"));
         return 0;
     }
@@ -71,5 +71,9 @@ public final class UpCommand implements Subcommand {
     private static void requireFree(Address address) {
         if (Ports.isFree(address.port())) return;
         throw new CommandFailure("port " + address.port() + " is in use or not allowed; choose another --base-port");
+    }
+
+    private static String counted(int count, String noun) {
+        return count + " " + noun + (count == 1 ? "" : "s");
     }
 }

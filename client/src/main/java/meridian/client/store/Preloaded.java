@@ -8,10 +8,9 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.RocksDBException;
 
-/// Records that were fetched on several cores just before they are looked for. Each takes RocksDB some ten
-/// microseconds,
-/// so a large file that is sent again would otherwise be slower than it was the first time. A record never changes, so
-/// one that is left here stays true.
+/// Records that were fetched on several cores just before they are looked for. Each takes RocksDB about ten
+/// microseconds, so a large file that is sent again would otherwise be slower than it was the first time. A record
+/// never changes, so one that is left here stays true.
 final class Preloaded {
     private static final int LEAST_WORTH_SHARING = 32;
 
