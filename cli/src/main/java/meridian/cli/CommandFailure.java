@@ -2,7 +2,7 @@ package meridian.cli;
 
 /// Ends a command with exit code 1. The message is the one line that the user sees, so it names the cause and, where
 /// there is one, the remedy.
-public final class CommandFailure extends RuntimeException {
+public class CommandFailure extends RuntimeException {
     public CommandFailure(String message) {
         super(message);
     }

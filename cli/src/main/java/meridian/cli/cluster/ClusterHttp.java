@@ -70,7 +70,8 @@ public final class ClusterHttp implements AutoCloseable {
             HttpResponse<InputStream> answer = client.send(request.build(), BodyHandlers.ofInputStream());
             if (answer.statusCode() == 200) return answer;
             try (InputStream body = answer.body()) {
-                throw new CommandFailure(target + " answered " + answer.statusCode() + reasonIn(body));
+                String cause = target + " answered " + answer.statusCode() + reasonIn(body);
+                throw answer.statusCode() == 503 ? new NotNow(cause) : new CommandFailure(cause);
             }
         } catch (IOException e) {
             throw new Unanswered(target, e);
@@ -117,6 +118,13 @@ public final class ClusterHttp implements AutoCloseable {
     @Override
     public void close() {
         client.shutdownNow();
+    }
+
+    /// The process is starting or busy, and may serve the same request in a moment.
+    public static final class NotNow extends CommandFailure {
+        NotNow(String cause) {
+            super(cause);
+        }
     }
 
     /// The process is down, paused or out of reach. A request that changes something may still have had its effect.

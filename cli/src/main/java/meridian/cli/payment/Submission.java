@@ -143,7 +143,7 @@ final class Submission {
             List<Answer> got;
             try {
                 got = gateway.send(body, series.turnOf(number), WAIT);
-            } catch (ClusterHttp.Unanswered e) {
+            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
                 got = Collections.nCopies(open.size(), UNANSWERED);
             }
             for (int i = 0; i < open.size(); i++) answers[open.get(i)] = got.get(i);

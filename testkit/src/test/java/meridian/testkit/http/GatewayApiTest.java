@@ -78,6 +78,20 @@ class GatewayApiTest {
     }
 
     @Test
+    void aRequestThatNamesAnEarlierOneWaitsForIt() throws Exception {
+        UUID label = UUID.randomUUID();
+        String second = transfer(UUID.randomUUID(), "B01-999999", "B02-1", "1.00");
+        String first = transfer(UUID.randomUUID(), "B01-999999", "B02-1", "1.00");
+        ledger.awaitServing(GATEWAY);
+
+        assertOutcome(
+                202, "pending", "timeout", ledger.asBank("B01", "/v1/transfers?timeout_ms=300&after=" + label, second));
+        assertOutcome(200, "declined", "unknown_payer", post("/v1/transfers?label=" + label, first));
+        assertOutcome(200, "declined", "unknown_payer", post("/v1/transfers?after=" + label, second));
+        assertEquals(400, post("/v1/transfers?after=first", second).status());
+    }
+
+    @Test
     void aRetryGetsTheFirstOutcomeAndOtherFieldsGetAConflict() throws Exception {
         UUID id = randomUUID();
         Answer first = pay(transfer(id, "B01-1", "B02-1", "12.50"));
