@@ -55,7 +55,7 @@ The slow stretch is a full filter's false positives, each of which costs some 20
 
 The filter is not stored, since that would need a second proof that it matches the index after a crash, and a wrong "never seen" pays twice. It was first rebuilt at each start by a scan of all ids. For 100 million that took 122 s under load, with lookups at 13 to 90 µs meanwhile. Now each write also holds one record with the hashes of its ids, which is in the same atomic batch and so needs no such proof. It costs 8 bytes an id. With 108 million ids, a gateway had the same p99 from about 15 s after its restart as with one million. The scan also checked every block's checksum at each start; now damage shows when a block is read or merged.
 
-The thread that inserts then held one bank to between 320,000 and 500,000 transfers a second, with seconds of waiting. Three quarters of its time were in RocksDB's skip list. Sorting each write's ids, which the table above shows as a small gain with the larger buffer, took it from 1.5 to 1.0 µs an id, and the index alone from 560,000 to 1,000,000 a second, on a busy machine. The number of write buffers went from 8 to 32 at the same time. One bank then held 500,000 a second for 200 s. A vector as the write buffer was not tried: each retry of a recent id would have to sort it.
+The thread that inserts then held one bank to between 320,000 and 500,000 transfers a second, with seconds of waiting. Three quarters of its time were in RocksDB's skip list. Sorting each write's ids, which the table above shows as a small gain with the larger buffer, took it from 1.5 to 1.0 µs an id, and the index alone from 560,000 to 1,000,000 a second, on a busy machine. The number of write buffers went from 8 to 32 at the same time. One bank then held 500,000 a second for 200 s. A vector as the write buffer was not tried: each retry of a recent id would have to sort it. Ids now reach RocksDB in [far larger sorted runs](largest-bank.md), and the filter is renewed at 20 bits an id.
 
 There is no write-ahead log. The marker travels in the same write buffer as its ids, and RocksDB makes buffers durable in order. One way to break that was found by reading the code: if a write failed and the next succeeded, the marker would have passed over the gap. A failed write now fails all later ones.
 

@@ -71,7 +71,7 @@ host, single requests had a p99 of 9.3 s, and the gateways were still compiling 
 A gateway's cost follows its batches and not its transfers, so it grows with the number of banks. With a committee of four
 and two gateway machines, going from 30 banks to 100 at 60,000/s took a member's threads for batches from about 0.4 of a core to
 1.1, and a gateway machine from 2.5 cores to 5.2. The median stayed at 58 ms and the worst bank's p99 went from 64 to 145 ms.
-The process that tunnels each gateway machine's traffic was then using a whole core, which may be the cause.
+The process that tunnels each gateway machine's traffic was then using a whole core, which may be the cause. A [later run](largest-bank.md#a-hundred-banks) had more machines.
 
 ## Signature checks that a node can waste
 
