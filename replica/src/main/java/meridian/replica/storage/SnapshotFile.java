@@ -1,5 +1,6 @@
 package meridian.replica.storage;
 
+import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.ByteBuffer;
@@ -14,10 +15,13 @@ import meridian.protocol.wire.Writer;
 import meridian.replica.port.Disk;
 import org.jspecify.annotations.Nullable;
 
-/// One snapshot on disk: its manifest, then its chunks in any order, exactly as they travel in a state transfer.
+/// One snapshot on disk: its manifest, then its chunks in any order, packed if that shrinks them.
 /// It has no checksums of its own, since whoever reads it checks every byte against a certificate.
 public final class SnapshotFile implements AutoCloseable {
     private static final int MAGIC_AND_VERSION = 0x4d534e01;
+    /// Added to a chunk's index in the label of a frame that holds it in the form of [ChunkPacking].
+    private static final int PACKED = 1 << 30;
+
     private static final int FRAME_BYTES = 2 * Integer.BYTES;
     /// A sync after this much keeps the journal's syncs from queueing behind one huge flush.
     private static final int SYNC_BYTES = 2 << 20;
@@ -48,7 +52,7 @@ public final class SnapshotFile implements AutoCloseable {
     static SnapshotFile open(Disk.File file) {
         ByteBuffer head = frameAt(file, 0);
         require(head != null && head.getInt(0) == MAGIC_AND_VERSION, "not a snapshot of a known version");
-        byte[] manifest = contentAt(file, 0);
+        byte[] manifest = contentOf(requireNonNull(head), file, 0);
         var opened = new SnapshotFile(file, Reader.decode(manifest, Manifest::read), FRAME_BYTES + manifest.length);
         opened.isScanned = false;
         return opened;
@@ -59,7 +63,7 @@ public final class SnapshotFile implements AutoCloseable {
     private synchronized void scan() {
         if (isScanned) return;
         for (ByteBuffer frame; (frame = frameAt(file, end)) != null; ) {
-            offsets.put(frame.getInt(0), end);
+            offsets.put(frame.getInt(0) & ~PACKED, end);
             end += FRAME_BYTES + frame.getInt(4);
         }
         isScanned = true;
@@ -81,13 +85,22 @@ public final class SnapshotFile implements AutoCloseable {
     /// A chunk's bytes, unchecked, if the file has it. Several threads may read at once, while nothing is added.
     public Optional<byte[]> chunk(int index) {
         scan();
-        return Optional.ofNullable(offsets.get(index)).map(offset -> contentAt(file, offset));
+        return Optional.ofNullable(offsets.get(index)).map(this::chunkAt);
+    }
+
+    private byte[] chunkAt(long offset) {
+        ByteBuffer frame = frameAt(file, offset);
+        if (frame == null) return new byte[0];
+        byte[] content = contentOf(frame, file, offset);
+        return (frame.getInt(0) & PACKED) == 0 ? content : ChunkPacking.unpack(content);
     }
 
     public void add(int index, byte[] chunk) {
         scan();
         offsets.put(index, end);
-        writeFrame(index, chunk);
+        byte[] packed = ChunkPacking.pack(chunk);
+        if (packed == null) writeFrame(index, chunk);
+        else writeFrame(index | PACKED, packed);
         if (end - syncedEnd >= SYNC_BYTES) sync();
     }
 
@@ -118,9 +131,8 @@ public final class SnapshotFile implements AutoCloseable {
         return fits ? frame : null;
     }
 
-    private static byte[] contentAt(Disk.File file, long offset) {
-        ByteBuffer frame = frameAt(file, offset);
-        var content = new byte[frame == null ? 0 : frame.getInt(4)];
+    private static byte[] contentOf(ByteBuffer frame, Disk.File file, long offset) {
+        var content = new byte[frame.getInt(4)];
         file.read(offset + FRAME_BYTES, ByteBuffer.wrap(content));
         return content;
     }
