@@ -63,10 +63,19 @@ Hashing the state tree was two thirds of execution's CPU time: see [execution](e
 [state roots](state-roots.md). Healthy leaders were replaced as slow up to 18 times in a run, and a member that fell behind
 spent 90% of a core rescanning blocks that it could not complete: see [pacing](pacing.md).
 
-After those changes the core saturates at 1.5 to 1.85 million transfers a second, with a third of its cores idle. Three
-things keep a steady rate lower. A snapshot every eight seconds takes capacity away for about three. The slowest member
-of the quorum sets the pace. And the largest bank, with a quarter of the traffic, is near what one gateway takes, so it
-works a backlog off slowly. Rarer snapshots would lengthen a restart, so they were not tried.
+After those changes the core saturated at 1.5 to 1.85 million transfers a second, but held only 1,000,000. We then followed
+the limit through five more places, on one set of twelve machines, with one run for each row.
+
+| The limit | How it showed | The change | Then |
+|---|---|---|---|
+| The largest bank's gateway | It carried 220,000 of its 350,000/s, while 24 banks had a p99 near 200 ms | [A cheaper index of ids](gateway-threads.md) | 1,400,000/s at 2.6 s |
+| Snapshots | That bank's rate halved every eight seconds | [The state is copied ahead](state-tree.md) | 1,400,000/s at 175 ms |
+| The execution thread | 77% busy, and slower members drifted a second behind | [Feeds are digested on another core](execution.md) | 1,700,000/s at 718 ms, all of it the largest bank's |
+| That gateway again | A stall at 15 million ids | Ids reach RocksDB in sorted runs | 1,700,000/s at 643 ms |
+| The leader's window and pool | See [pacing](pacing.md) | A slower controller, and a pool that lets go on a certificate | 1,700,000/s at 192 ms |
+
+What is left is memory latency in execution, on the slowest member of the quorum. The kernel's writeback of the logs takes up to
+a core beside it. Direct I/O would save that, and was not built, since two or three cores are still idle.
 
 ## Other traffic, before those changes
 

@@ -56,7 +56,8 @@ and the gateways became faster along the way, so only neighbouring rows compare.
 | Steered to 40 ms, a full block counts as a backlog | 175 ms at 1,400,000/s | 1,572,000/s, 136 ms |
 | To 30 ms | 643 ms at 1,700,000/s | |
 | To 30 ms, four times as slowly | 192 ms at 1,700,000/s | 2,062,000/s, 132 ms |
-| To 18 ms, as slowly | | 1,693,000/s, 172 ms. That bank's machine was out of CPU; small banks on others had 119 to 122 |
+| To 18 ms, as slowly | | 1,693,000/s, 172 ms. That bank shared a crowded machine; small banks on others had 119 to 122 |
+| **To 25 ms, as slowly** | [Chosen](../docs/performance.md#capacity), between the two | |
 
 A trace of each block explained the second row. Near the limit any hiccup makes a backlog, and a quick controller answered
 by narrowing the window from 8 to 5 MB within half a second. Fair queueing then left the whole backlog to the largest bank.
@@ -86,6 +87,17 @@ before. But the trace showed batches waiting 5 s in the leader's pool behind a g
 behind the quorum. A pool kept each batch until its own node had executed it, so it overflowed, and dropped what came
 next. Voters did not object, because the leader ordered all that they relayed. A pool now lets go on a certificate too.
 Making such a leader resign would also have worked, but would have left lagging voters to fetch what they had dropped.
+
+**A flood of signatures deposed honest leaders.** The simulator has no CPU time, and showed no harm. On real machines, one
+bank that sent 30,000 single-transfer batches a second caused about twenty changes of leader in a minute. We found two causes. The
+leader named batches that slower voters had not checked yet, so its blocks were late for everyone. And the flooder filled the
+leader's pool behind a gap, so that of 256 batches that voters handed over, only the first got in. Now a block takes 16 of a bank's batches until a
+quorum holds them, and relayed batches have a reserve (`eec28b9`). The next run had two changes, both in its first 25 s, and the small bank's p99 was 69 ms
+against 61. An honest stream of single-transfer batches pays for it with one more trip.
+
+**Stalls that were not ours.** Calm runs began to show waits of 150 to 300 ms in their first seconds, and we suspected the
+gateway's new index. But they came exactly two seconds apart, with no pause of the JVM, and only after `bench` had stopped the
+host's gateway processes. That is the rhythm in which a Linux guest hands freed memory back to its host. With a warm-up of 40 s the longest wait was 73 ms.
 
 **Padding was counted on a timer,** so blocks that became final between two ticks were missed. The scenario passed by its
 timing, and failed when an unrelated interval changed. It is now counted where a block is voted for.
