@@ -56,7 +56,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         if (joinsTheRush || (kind == ProcessKind.WATCHER && !isRoomy() && !isStarved())) flags.addAll(LATE_OPTIMISING);
         if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
         else if (!isRoomy()) {
-            int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? 2 : 8);
+            int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
             flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
             // The compilers leave tens of megabytes with the C library.
             if (IS_LINUX) flags.add("-XX:TrimNativeHeapInterval=30000");
@@ -70,6 +70,11 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         flags.addAll(List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:ActiveProcessorCount=2", NO_OPTIMISING_COMPILER));
         flags.addAll(List.of(more));
         return flags;
+    }
+
+    /// Twice its share, so that it can make up for a pause while its neighbours have nothing to do.
+    private int watcherCores() {
+        return Math.max(2, 2 * machine.cores() / neighbours);
     }
 
     private boolean isRoomy() {
