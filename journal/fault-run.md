@@ -67,7 +67,7 @@ that cutting the power took.
 power losses. The first coincided with a disk cap under four seats, which we took for the cause until the second did the
 same without one. In that second one, a member's JVM was up after 3.4 s, listened at 6.4, had loaded its snapshot at 9.3 and
 replayed at 12.4, and the quorum was complete at 16.9. No step stalled: six or seven cold processes shared each machine.
-It is not fixed, and the run was not repeated with an easier layout.
+[What mended it](crowded-restart.md) has its own entry.
 
 **The list of faults was wrong once.** The first check reported 238 outcomes as certified without a quorum. The eight that
 it printed were of one call, sent at the very moment of a stop that another host had timed. We then measured the recorder's clock 56
@@ -78,7 +78,11 @@ unchanged, the same record gave 30,097 such checks in place of 30,768, none brok
 
 - Swaps know nothing of sites or machines. At one time four seats were on two machines of one site, and one of the four
   lost sites took the quorum with it for its 18 s.
-- The whole ledger stopped for 4.5 s just after the leader's disk was rolled back, and in the second run a bank waited 3.3 s
-  after the leader's was wiped. We did not find out why.
+- The whole ledger stopped for 4.5 s just after the leader's disk was rolled back. The rollback only took away the spare
+  vote: two of the six remaining seats were on one machine whose disk was capped at 66 MiB/s, and the run's own moving of
+  block files wrote to that disk without syncing. We rebuilt the case. With the cap alone no bank waited 0.6 s in a minute. With
+  such copies, which the kernel flushed 200 to 300 MB at a time, the ledger stopped for 2.4 to 3.6 s at each flush, because no vote
+  can be synced meanwhile. That machine's logs were lost in a later power cut, so this is the likely cause and not a proven one.
+- In the second run a bank waited 3.3 s after the leader's disk was wiped. We did not find out why.
 - A wiped gateway's rebuild grows with the ledger: 30 s after 27 minutes.
 - With one node paused, each `enact` took 4 to 6 s and `bank rotate-key` 15 s.

@@ -25,6 +25,8 @@ These alternatives were argued and not built.
 
 The restart ceremony is an ordinary epoch-ending block, in a view that no committee can use, whose result the banks sign in place of the members. So storage, catching up, gateways and `verify` needed no second path. The starting design had each bank hand in a finalization. We take the blocks that a member signed COMMITs for without that proof: an invented tail that extends every other is only a block of batches that their banks did sign. Each signer replays it.
 
+**Sites.** In the fault run, swaps put four seats in one site, whose loss then took the quorum. We considered a site for each node in the roster, and built neither rule that it allows. Preferring the site with the fewest seats does not prevent the case: seven seats in the three sites that remain of four are 3, 2 and 2, and nothing moves them back without a new reason to evict a healthy member. Forbidding a third seat in a site does prevent it, but leaves a dead or convicted member in its seat while a standby is ready, which breaks a promise. It is a stated limit, and `hand-over` mends it.
+
 ## What went wrong
 
 - **Two liars evicted an honest member.** In the simulator a lying leader and its accomplice sent one member nothing. It kept up through catching up, more than 250 ms late, and after 30 s the honest members complained of it as slow. Requiring 2f+1 complaints does not help when the lateness is real. Lateness is now excused while the member suspects the leader, at the price that a slow liar can keep its seat. `SwapTest.twoLiarsCannotEvictAnHonestMember` holds it.

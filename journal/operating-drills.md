@@ -57,7 +57,12 @@ has copied the file.
 The second failure's refusals all came in the load's first five seconds, before any maintenance: 20,000 a second met
 members that had started moments before and were starved of CPU, and they changed leader three times in 1.5 s. The first
 run did not record when it was refused, but its logs show the same changes of leader at the same point. Nothing was lost in
-either. We changed neither the drill's load nor the timeouts, so a cold start under full load on a starved machine still refuses.
+either.
+
+We then gave [cold leaders more time](crowded-restart.md), and ran the whole drill, with its 19 processes, on each of two
+8-core machines. **Both failed**: 97,812 and 154,726 transfers were refused and then applied, and the longest waits were 25 and
+55 s. Every refusal came in the load's first 19 or 28 s, and the leader changed about seven times then. We have no run of the
+earlier build on such a machine. So a cold start under full load on a starved machine still refuses.
 
 ## The slowest command
 

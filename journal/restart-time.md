@@ -49,8 +49,7 @@ after 7.1, and replayed for 1.1. The largest part is now the start of two JVMs, 
 The fault run then cut the power of machines that each held a member, a standby and four gateways, and service took
 17 s, twice. That is worse than before, and misses the promise. By then swaps had put two seats on the weakest machine.
 Its logs show no single stall: the fifth voter listened after 9.9 s, had loaded after 13.1 and had replayed after 16.7,
-each step two to four times slower than alone. We did not separate CPU from disk. Starting a host's gateways only once
-its nodes have their state might help, and was not tried.
+each step two to four times slower than alone. [What mended that](crowded-restart.md) has its own entry.
 
 The drill misled us twice. One stopwatch watched a node that had become a standby, so the "about 5.9" is from the logs.
 And a standby holds only every third snapshot, so the one that served wrong data was never asked for a chunk. All

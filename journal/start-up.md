@@ -48,7 +48,7 @@ written. Touching 4 GB took 0.4 CPU-seconds where the pages had been used before
 The first attempt asked the kernel to populate the heap from a background thread as `main` began. On unbacked pages the
 member then took 6.2 s to listen, against 3.3 s with `-XX:+AlwaysPreTouch` and 1.3 s with neither. We take the cause to
 be the lock on the address space, which each call holds and which start-up needs whenever it maps memory. Now the thread
-begins once the process listens, and pauses between calls.
+begins once the process listens, or 15 s later on a [crowded host](crowded-restart.md), and pauses between calls.
 
 Writing to each page from Java would avoid that lock, but would crash the process if the collector gave a region back.
 
