@@ -57,15 +57,93 @@ reached 1,030 and 1,045 MB, although the state takes 330. The serial collector l
 before it collects. A smaller limit would leave no room for new accounts, so a watcher now asks for a full collection
 after each 48 MB of growth, within a twentieth of its time. Those take 70 to 130 ms.
 
-## Where it stands
+## Forty watchers beside the core
 
-On separate machines a watcher takes 0.4 to 0.6 of a core and 714 MB. The 54 nodes still do not fit the 32-core machine,
-which has no 512-bit vectors: with all of the above, its audits were 23 s behind after 20 s, and 45 s behind after 58 s.
-The drill failed before it printed that run's waits and memory. The last full figures are from before most of these
-changes: a p99 of 60 to 440 ms from second to second, and 58 GB.
+With all of the above, the 32-core Zen 3 machine still had a p99 of 269 ms, and its audits ran at under half speed. Those
+are two problems: members waited for the CPU, and there was too little of it.
 
-## Wrong guesses
+### Less work
 
-Forcing batches and blocks to 16 ms did not make the 54 nodes fit a machine that lost 12% of its time to other tenants:
-watchers got a third of a core each, and audited at half speed. Putting watchers in the idle scheduling class there
-lowered the median wait from 85 to 63 ms, but left two cores unused and the audit further behind, so it was not kept.
+A new profile, on a busy Zen 5 held to 256-bit vectors, gave a watcher 0.64 of a core: 0.22 for signatures, about as much
+for hashing, and 0.06 for the optimising compiler.
+
+| Option | Result |
+|---|---|
+| Check the accounts' root once for many blocks | Not built. A quorum could certify one wrong root between two right ones, and prove false balances with it. The results root would not show that, so there would be no mismatch to narrow down |
+| Check only each bank's newest signature | Not built, as above |
+| Eight lanes of AVX2 for SHA-256 | 48 ns a block before any transposing, against 40 with the SHA instructions. Not kept |
+| One call to the digest for each node, not two | 160 ns became 145. Kept |
+| **Gateways sign together, on a 20 ms tick of the wall clock** | 1,500 batches a second in place of up to 5,000. A watcher's signatures fell from 0.22 of a core to 0.09, and a transfer waits 7 ms longer. Kept for crowded machines |
+| The leader waits one interval for the rest of such a burst | One block to a tick in the simulator. Real runs still made 50 to 90 a second, against about 100, probably because a burst outlasts the interval. Kept |
+
+The tick is a setting, because the gateways cannot find it out. They stretch their interval when the ledger is slow, but
+watchers give way to the members, so the ledger is quick exactly when the audit starves.
+
+Six watchers with different compiler flags then followed the same 60,000 transfers/s. These are CPU-seconds, from one run
+on the busy machine:
+
+| Flags | Under the whole load | The optimising compiler's part | The last 20 s |
+|---|---|---|---|
+| The JVM's own | 44.7 | 7.5 | 9.5 |
+| Optimise only hashing | 40.3 | 0.2 | 9.9 |
+| Only hashing and the ledger | 38.7 | 1.8 | 8.8 |
+| Inline less | 38.1 | 2.7 | 8.8 |
+| The last two together | 34.8 | 0.8 | 9.1 |
+| **Optimise only at about ten times the usual counts** | 33.3 | 1.6 | 7.9 |
+
+### Who waits
+
+With the tick, at `40c2970`, one run each on the Zen 3 machine:
+
+| Watchers run | Worst bank's p99 | Idle cores |
+|---|---|---|
+| At a niceness of 12. This run lost 0.7 cores to other tenants | 124 ms | 1.0 |
+| In the idle scheduling class, at 19 | 52 ms | 2.7 |
+| **The same, and kept off ten cores** | 47 ms | 3.8 |
+
+A niceness decides shares, but a transfer passes through many threads, and each may wait for a watcher's time slice. The
+product keeps watchers off a quarter of the cores. Three more runs, which were to compare variants of that, lost five to
+eight cores to other tenants, had a p99 of 286 to 846 ms, and decided nothing.
+
+We had rejected the idle class once, after trying it with no tick on a machine that lost 12% of its time. Its price is the
+same as then: cores that stay idle while audits lag. On that processor they would lag anyway. Watchers got 0.32 to 0.36 of
+a core and audited at half to two thirds of the pace, so forty need well over 20 cores, and the rest take 14. On the Zen 5
+they need 0.35 each, and fit. The [manual](../docs/accountability.md#all-nodes-on-one-machine) has the runs.
+
+Not tried: a standby hashes the state after each round of blocks, which is a third of its CPU, though it need do so only
+for a read.
+
+## 200 watchers
+
+The first run, with 25 to a machine at only 2,000 transfers/s, lagged 26 s. There were three causes.
+
+**A watcher's cost hardly falls with the rate.** At 2,000/s nearly every transfer has its own batch, and there are as many
+blocks as ever. And 25 processes on eight cores counted as starved, so they ran without the optimising compiler, and hence
+without the SHA instructions: a third of their CPU went to SHA-256 in plain Java. On a fast machine 25 such watchers took
+0.19 of a core each and kept up. Held to four of its cores, they were 21 s behind within a minute.
+
+**A watcher that lagged asked every node for a better source.** In that same run the machine's sockets rose from 849 to
+3,211. A watcher that is being fed now asks only ten neighbours.
+
+**Lag fed itself.** With both of those fixed, and ten to a machine at 60,000/s, warm watchers stayed within 1.1 s. But
+cold ones fell 49 s behind, and a pause of 6 s grew into a lag of 17 to 29 s, in which fetching and decoding took as much
+CPU as the audit. The code showed two reasons:
+
+- A request is repeated after a second without an answer, and any answer led to the next request. So after one repeat,
+  every later block came twice for as long as the node was behind. That held for standbys and members too.
+- A node that was far behind took only a source that was halfway to the tip, and kept it only at three times the
+  ledger's pace. When all watchers lag, that leaves the standbys and members, which have 35 places for guests.
+
+| The worst lag on each of twenty machines | Before | After |
+|---|---|---|
+| Cold, a minute or more into the load | 43 to 49 s | 6 to 17 s |
+| Warm, 40 s after the pause | 16 to 28 s, and mostly rising | 1.6 to 14 s, and mostly falling |
+
+What remains looks like plain shortage: the machines are full while they catch up, and most of that is now auditing.
+
+Blocks did not slow: 229 a second with 200 current watchers, 233 with them paused, and 206 to 212 in the storms. The first
+run's fall to 84 was not reproduced. There the members shared machines with the standbys that the storm fell on, and a
+leader spaces its blocks out when they are slow to be certified, which would explain it.
+
+The four-core members changed leader about twenty times in the eight minutes before the last fix, and six times in the
+three after it, start-up included. We did not find out why.
