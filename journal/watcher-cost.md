@@ -73,7 +73,7 @@ for hashing, and 0.06 for the optimising compiler.
 | Check only each bank's newest signature | Not built, as above |
 | Eight lanes of AVX2 for SHA-256 | 48 ns a block before any transposing, against 40 with the SHA instructions. Not kept |
 | One call to the digest for each node, not two | 160 ns became 145. Kept |
-| **Gateways sign together, on a 20 ms tick of the wall clock** | 1,500 batches a second in place of up to 5,000. A watcher's signatures fell from 0.22 of a core to 0.09, and a transfer waits 7 ms longer. Kept for crowded machines |
+| **Gateways sign together, on a 20 ms tick of the wall clock** | 1,500 batches a second in place of up to 5,000. A watcher's signatures fell from 0.22 of a core to 0.09, and by arithmetic a transfer waits 7 ms longer. Kept for crowded machines |
 | The leader waits one interval for the rest of such a burst | One block to a tick in the simulator. Real runs still made 50 to 90 a second, against about 100, probably because a burst outlasts the interval. Kept |
 
 The tick is a setting, because the gateways cannot find it out. They stretch their interval when the ledger is slow, but
