@@ -41,13 +41,15 @@ public final class NodeMain {
         });
     }
 
-    /// A node that had no seat leaves a crowded host's CPU and disk to those that everyone is waiting for.
+    /// A node that had no seat leaves a crowded host's CPU and disk to those that everyone is waiting for. So does a
+    /// member, for a few seconds, once the quorum has formed without it.
     private static void takeTurn(Path data, AtomicReference<@Nullable NodeProcess> started) {
         boolean wasSpare = SpareLabel.isIn(data);
         Rush.giveWay(() -> {
             NodeProcess process = started.get();
             if (process == null) return wasSpare ? Rush.NEEDED_NEXT : Rush.NEEDED_FIRST;
-            return process.isSpare() ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST;
+            boolean isLate = Rush.isAtItsHeight() && process.isLateForTheQuorum();
+            return process.isSpare() || isLate ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST;
         });
         if (!wasSpare || !Rush.isAtItsHeight()) ReadAhead.start(data);
     }

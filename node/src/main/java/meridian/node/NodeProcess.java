@@ -53,6 +53,7 @@ public final class NodeProcess implements AutoCloseable {
     private final Genesis genesis;
     private final RosterFile known;
     private @Nullable Replica replica;
+    private @Nullable Monitor monitor;
 
     private NodeProcess(NodeSettings settings, Genesis genesis) {
         this.settings = settings;
@@ -87,6 +88,7 @@ public final class NodeProcess implements AutoCloseable {
         var replica = new Replica(ported, config(ports, identity));
         this.replica = replica;
         var monitor = new Monitor(replica, ported, network);
+        this.monitor = monitor;
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);
         replica.follower()
@@ -115,6 +117,14 @@ public final class NodeProcess implements AutoCloseable {
         return follower.blocks().isOpen()
                 && follower.epochs().current().seatOf(settings.name()) == Committee.NO_SEAT
                 && !replica.catchup().isCurrent();
+    }
+
+    /// Whether it is still loading while enough other members vote. Banks then wait for their gateways, not for it.
+    boolean isLateForTheQuorum() {
+        Follower follower = requireNonNull(replica).follower();
+        return follower.blocks().isOpen()
+                && !follower.status().isFollowing()
+                && requireNonNull(monitor).hearsAQuorum();
     }
 
     private ReplicaConfig config(Ports ports, Signer identity) {

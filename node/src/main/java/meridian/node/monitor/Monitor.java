@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
@@ -94,6 +95,15 @@ public final class Monitor {
                 network.problems(),
                 namesOf(follower.roster(), census::isSilent),
                 namesOf(follower.roster(), census::isVoting));
+    }
+
+    /// Whether a quorum of other members has lately shown this node that it takes part in ordering.
+    public boolean hearsAQuorum() {
+        Committee committee = replica.follower().epochs().current();
+        return committee.members().stream()
+                        .filter(member -> census.isVoting(member.name()))
+                        .count()
+                >= committee.quorum();
     }
 
     private static Set<String> namesOf(Roster roster, Predicate<String> condition) {
