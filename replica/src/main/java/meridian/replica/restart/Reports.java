@@ -61,6 +61,10 @@ public final class Reports {
                 Block known = chain.putIfAbsent(block.height(), block);
                 source.putIfAbsent(block.height(), report.bank());
                 require(
+                        known == null
+                                || known.header().epoch() == block.header().epoch(),
+                        "the reports reach into an epoch that this node has not begun: let this node catch up");
+                require(
                         known == null || known.equals(block),
                         source.get(block.height()) + " and " + report.bank() + " hold different blocks at height "
                                 + block.height()

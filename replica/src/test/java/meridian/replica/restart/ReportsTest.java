@@ -78,6 +78,13 @@ class ReportsTest {
     }
 
     @Test
+    void aVoidBlockBesideOneOfTheNextEpochIsNotCalledAFork() {
+        Block ofNextEpoch = Block.of(2, 1, 12, first.hash(), NOW, List.of(), List.of());
+
+        assertRefused("let this node catch up", () -> tailOf(List.of(first, second), List.of(ofNextEpoch), List.of()));
+    }
+
+    @Test
     void onlyFreshReportsOfTwoThirdsOfTheBanksCountAndEachOffersOnlyItsOwnNodes() {
         var two = List.of(report(0, NOW, "core-0", List.of()), report(1, NOW, "core-1", List.of()));
         Function<Report.Signed, Reports> with = third -> reports(List.of(two.get(0), two.get(1), third));

@@ -15,6 +15,7 @@ import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.Report;
@@ -68,7 +69,8 @@ public final class Ceremony {
         consortium.checker().restarted(finish(planner, plan));
         for (SimNode node : dice.some(dice.nextInt(nodes().size()), nodes())) {
             if (!node.equals(planner)
-                    && node.height() == plan.banks().certificate().statement().height()) finish(node, plan);
+                    && node.height() == plan.banks().certificate().statement().height())
+                finishUnlessSetBack(node, plan);
         }
         nodes().forEach(Host::start);
         consortium.banks().forEach(bank -> bank.gateway().start());
@@ -95,6 +97,16 @@ public final class Ceremony {
         }
         Report report = held.report(bank.name(), nowMillis, offers);
         return new Report.Signed(report, approval(report, bank).signature());
+    }
+
+    /// A node with damaged blocks may come back far behind when it is stopped, and must then say so.
+    private void finishUnlessSetBack(SimNode node, Plan plan) {
+        boolean isDamaged = node.replica().follower().blocks().holdings().damageCount() > 0;
+        try {
+            finish(node, plan);
+        } catch (MalformedException refusal) {
+            if (!isDamaged || !String.valueOf(refusal.getMessage()).contains("catch up")) throw refusal;
+        }
     }
 
     /// Returns the blocks that the restart adds to this node's chain.
