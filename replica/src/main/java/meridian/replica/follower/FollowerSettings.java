@@ -34,7 +34,7 @@ public record FollowerSettings(
     public static FollowerSettings defaults() {
         return new FollowerSettings(
                 StorageSettings.defaults(),
-                1_250_000,
+                625_000,
                 Manifest.DEFAULT_CHUNK_LEVEL,
                 4 << 20,
                 Duration.ofMillis(25),

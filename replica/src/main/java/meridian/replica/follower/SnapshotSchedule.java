@@ -9,9 +9,9 @@ import meridian.protocol.roster.Role;
 /// taken at the next tick of a coarse ledger clock, which bounds the share of the time that goes into snapshots.
 final class SnapshotSchedule {
     /// At any rate of work above this, snapshots come no faster.
-    private static final long WORK_PER_MILLI = 160;
+    private static final long WORK_PER_MILLI = 80;
     /// A larger state is written less often, so that the bytes written for each operation stay the same.
-    private static final long ACCOUNTS_PER_WORK = 12;
+    private static final long ACCOUNTS_PER_WORK = 24;
     /// A node that is catching up has better things to do, up to a point.
     private static final long UNITS_WHILE_CATCHING_UP = 12;
 
@@ -49,7 +49,7 @@ final class SnapshotSchedule {
         return switch (role) {
             case CORE -> 1;
             case STANDBY -> 3;
-            case WATCHER, CONVICTED -> 6;
+            case WATCHER, CONVICTED -> 12;
         };
     }
 }
