@@ -49,7 +49,7 @@ final class SnapshotSchedule {
         return switch (role) {
             case CORE -> 1;
             case STANDBY -> 3;
-            case WATCHER, CONVICTED -> 12;
+            case WATCHER, CONVICTED -> 6;
         };
     }
 }
