@@ -57,8 +57,8 @@ the next. Larger pages would have saved only the round trips. Asking for ranges 
 a range is empty. So it guesses where the next four pages begin from the span of the last, lets them overlap by an eighth,
 and asks different nodes. It still takes only the batch that comes next, so a wrong guess costs time alone.
 
-Across sites, 59 million ids took 65 s. On one busy machine 13 million took 9.6 s after the start, and the thread that
-stores runs was the busiest.
+Across sites, 59 million ids took 65 s. On one busy machine 92 million took 69 s, with the thread that stores runs the
+busiest in a shorter run, and a bank with 0.5% of those took 6.5 s. Before, on a quiet one, 108 million had taken 158 and 11 s.
 
 ## A hundred banks
 
