@@ -110,6 +110,11 @@ same as then: cores that stay idle while audits lag. On that processor they woul
 a core and audited at half to two thirds of the pace, so forty need well over 20 cores, and the rest take 14. On the Zen 5
 they need 0.35 each, and fit. The [manual](../docs/accountability.md#all-nodes-on-one-machine) has the runs.
 
+In the first run on each machine, members and standbys peaked near 2 GB each, which is what passes 48 GB. Three runs at
+`f49c4eb` on the Zen 3 had `-XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=3`, so that G1 grows in small
+steps. They took 42.1, 41.3 and 40.4 GB, with a p99 of 64 ms (the first run, which lost a core to other tenants), 50.3 and
+48.1. It is not a default: its effect on a crowded restart, when a heap must grow quickly, was not measured.
+
 Not tried: a standby hashes the state after each round of blocks, which is a third of its CPU, though it need do so only
 for a read.
 
