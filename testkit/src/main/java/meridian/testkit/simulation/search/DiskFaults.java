@@ -2,6 +2,7 @@ package meridian.testkit.simulation.search;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.ViewOpened;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
@@ -76,7 +77,7 @@ final class DiskFaults {
                 "every member to vote", () -> consortium.members().stream().allMatch(SimNode::isVoting));
         consortium.runFor(SEVERAL_BLOCKS);
         Volume image = node.disk().copy();
-        consortium.runFor(SEVERAL_BLOCKS);
+        letItSign(consortium, node);
         node.restore(image);
         var news = List.of(Voted.class, VoteCertified.class, ViewOpened.class, Proposal.class);
         var blindfold = consortium
@@ -87,6 +88,18 @@ final class DiskFaults {
         consortium.await(node + " to be fenced", () -> node.fences() > 0);
         blindfold.end();
         doubts.end();
+    }
+
+    /// A node whose journal is held up signs nothing meanwhile, and its image would not be old at all.
+    private static void letItSign(Consortium consortium, SimNode node) {
+        var hasSigned = new AtomicBoolean();
+        consortium.network().tap((machine, message) -> {
+            if (machine.equals(node.name()) && message instanceof Voted) hasSigned.set(true);
+        });
+        consortium.runFor(SEVERAL_BLOCKS);
+        if (hasSigned.get()) return;
+        consortium.await(node + " to vote", hasSigned::get);
+        consortium.runFor(SEVERAL_BLOCKS);
     }
 
     /// It is restarted, since it may be about to stop for a failure that it has already met.
