@@ -13,7 +13,9 @@ each bug has a scenario that does not depend on luck.
 | While the code was made faster, with rotations, suspensions and new banks added | about 30,000, over many builds | 4 | Tidying that held up votes (1), and a drill that threw (3) |
 | Sixth | 100,000 | 0 | |
 | Seventh, after a last change to pacing | 100,000 | 0 | |
-| With the restart ceremony added | over 1,500 that reach it | 21 | Three bugs in the ceremony (7), a wiped node that shunned archives (1), and plots that were wrong (13) |
+| With the restart ceremony added | over 5,500 that reach it | 21 | Three bugs in the ceremony (7), a wiped node that shunned archives (1), and plots that were wrong (13) |
+| Eighth | 100,000 | 2 | A refusal with the wrong advice (17440), and a plot that was wrong (89411) |
+| On the release (`912617a`), from seed 100,000 | 11,000 | 0 | |
 
 No seed has shown a fork, a repeated payment, a wrong answer or an offence by an honest key. Two bugs lost certified blocks,
 one let a single liar stop the ledger, two stalled a bare quorum, two left nodes behind for good, two left a read unavailable,
@@ -26,6 +28,7 @@ What the seeds that passed reached:
 | Third | `a649b4a` | 99,997 | 20,023,370 | 30,908,296 | 69,370 | 248,764 | 41,134 | 331,541 | 6.3 s |
 | Fourth | `2b785a9` and `6219246`, half each, with the same product code | 99,999 | 20,023,403 | 30,932,835 | 69,344 | 248,706 | 41,248 | 332,603 | 5.3 s |
 | Sixth | `ff8c9e3` | 100,000 | 20,023,707 | 32,724,376 | 93,956 | 226,359 | 38,759 | 379,741 | 6.5 s |
+| Eighth | `f49c4eb` | 99,998 | 20,036,215 | 33,704,254 | 101,223 | 281,127 | 39,098 | 400,390 | 6.1 s |
 
 The seventh search (`f4a02ac`) gave exactly the sixth's counts, down to the number of steps, though the seeds were shared out differently.
 That confirms that runs repeat across machines. It also shows that no seed reaches the one thing that had changed, the size of the
@@ -55,6 +58,12 @@ result, but a node that had the real certificate refused the form without signat
 Seed 8297, fixed in `73dc0ea`. A node checks an archive's pledge with the identity key in its own state, which after a wipe is that
 of the genesis. It shunned every archive whose key had been rotated since. Such a pledge is now passed over. Scenario:
 `GovernanceTest.aWipedNodeCatchesUpFromArchivesWhoseIdentityKeysHaveAllChanged`.
+
+### A node that was behind took a void block for a fork
+
+Seed 17440, fixed in `c3c1606`. A watcher with damaged blocks came back an epoch behind. One report held a block beyond that epoch's end,
+and another the next epoch's block of the same height. The watcher rightly refused to sign, but advised abandoning a branch. It now says
+to catch up.
 
 ### A snapshot outlived the blocks beneath it
 
@@ -173,6 +182,7 @@ to its ceiling for good. The quickest time now rises by 10 ms a second. The test
 | 121, 1940 and 12653 | The drill `slander` itself threw: without its identity key, when aimed at a node that joined after the genesis, and when its victim had lost its seat | It gets the key and a founding member, and forges for any seat |
 | 27, 3628, 7462 and nine more | The worst day left a liar cut off, asked for blocks that f+1 lost disks may take with them, or met a refusal that tells the operator what to do | It heals the network, plans on a node that holds blocks, and needs enough banks for a committee |
 | 29058 | The worst day wiped every archive after the one survivor had pruned, and then expected a gateway to fetch its chain | The run ends there. [security.md](../docs/security.md#beyond-f) names this limit |
+| 89411 | A held-up journal kept a node from signing between the image of its disk and the rollback, so there was nothing to fence | The rollback waits for a vote |
 | Swaps | The simulated network did not deliver a node's messages to itself, as the real one does, so four members could not replace one of them | Delivered |
 | Mutants | Two removals seemed caught by seed 198, which failed without them too | The script runs the seed again without the removal |
 | `simulate` | A seed that could not be set up ended its thread, and the command reported the few seeds that had passed | It counts as a failure |
