@@ -91,3 +91,18 @@ the member, a third of it in the compilers. One process for all of a host's bank
 
 One run missed for another reason. Of the five members that loaded in time, one had been down for four minutes and had
 to catch up first, so service took 13.8 s. The other two sat on the capped disk, before snapshots were packed. We did not repeat it.
+
+## What the fault run added
+
+Our runs had minutes of history and few swaps. The fault run on `f49c4eb` had both, and its four blackouts took 9.3, 10.5, 9.4
+and 10.6 s. Each miss was a slow machine on which swaps had put two seats.
+
+| Change | Reason | Seed 1's first two blackouts |
+|---|---|---|
+| None | | 9.3 and 10.5 s |
+| A member that is still loading gives way once a quorum votes without it (`8227690`) | Two seats replayed for 3.7 s after the quorum had formed, while their machine's gateways starved | 9.7 and 10.4 s |
+| Members take a snapshot every 8 s, and not every 16 (`e9e123c`) | Replay was 3 to 4 s of a seat's start. Packed snapshots still write fewer bytes than before | 8.6 and 7.6 s |
+
+The first change alone gained nothing that these runs show, because the quorum itself formed late. We kept it, since the
+second was measured on top of it. Giving gateways more weight beside two seats was rejected on paper: in the first blackout
+the quorum needs both seats. [The fault runs](../docs/chaos.md#results) have the rest of that run.
