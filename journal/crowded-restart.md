@@ -105,4 +105,9 @@ and 10.6 s. Each miss was a slow machine on which swaps had put two seats.
 
 The first change alone gained nothing that these runs show, because the quorum itself formed late. We kept it, since the
 second was measured on top of it. Giving gateways more weight beside two seats was rejected on paper: in the first blackout
-the quorum needs both seats. [The fault runs](../docs/chaos.md#results) have the rest of that run.
+the quorum needs both seats.
+
+**It was not enough.** The next two blackouts of that run took 13.2 and 13.9 s, where `f49c4eb` had taken 9.4 and 10.6. By then the
+ledger made 40 blocks a second and not 130. Either the machines had become slower, as others did in that hour, or two seats
+on one machine cannot afford a snapshot each every 8 s. We could not tell which. [The fault runs](../docs/chaos.md#results) have the rest.
+Untried: telling the ledger which nodes share a machine, so that swaps keep seats apart, and one process for a host's gateways.
