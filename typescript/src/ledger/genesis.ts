@@ -22,6 +22,7 @@ const nodeSchema = z.strictObject({
   name: z.string(),
   role: z.enum(ROLES),
   address: z.string().regex(/^.+:\d{1,5}$/),
+  location: z.string().min(1).optional(),
   identity_key: key,
   voting_key: key.optional(),
 });
@@ -88,8 +89,9 @@ function encodeBank(bank: z.output<typeof bankSchema>): Buffer {
   return join(text(bank.name), bic, ...keys, list(bank.nodes, encodeNode));
 }
 
-function encodeNode({ name, role, address, identity_key, voting_key }: z.output<typeof nodeSchema>): Buffer {
+function encodeNode(node: z.output<typeof nodeSchema>): Buffer {
+  const { name, role, address, location = "", identity_key, voting_key } = node;
   const colon = address.lastIndexOf(":");
   const where = join(text(address.slice(0, colon)), unsigned(2, BigInt(address.slice(colon + 1))));
-  return join(text(name), unsigned(1, ROLES.indexOf(role)), identity_key, optional(voting_key), where);
+  return join(text(name), unsigned(1, ROLES.indexOf(role)), identity_key, optional(voting_key), where, text(location));
 }

@@ -25,6 +25,7 @@ const readNode = (r: Reader) => ({
   votingKey: r.optional(() => r.key()),
   host: r.text(),
   port: r.u16(),
+  location: r.text(),
   convicted: r.flag(),
   resting: r.flag(),
 });

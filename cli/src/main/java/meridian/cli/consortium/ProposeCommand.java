@@ -18,6 +18,7 @@ import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.SignedDescription;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,7 +60,9 @@ public final class ProposeCommand extends CommandGroup {
                             description = "Needed only where the folder holds several banks.")
                     @Nullable
                     String bank,
-            @Parameters(paramLabel = "NAME=HOST:PORT", description = "The name begins with standby- or watcher-.")
+            @Parameters(
+                            paramLabel = "NAME=HOST:PORT[@SITE]",
+                            description = "The name begins with standby- or watcher-.")
                     String node)
             throws IOException {
         OwnBank own = OwnBank.in(draft.dir.open(), bank);
@@ -70,6 +73,15 @@ public final class ProposeCommand extends CommandGroup {
     @Command(name = "remove-node", description = "Remove a standby or watcher.")
     void removeNode(@Mixin Draft draft, @Parameters(paramLabel = "NODE") String node) throws IOException {
         draft.write(new Change.RemoveNode(node));
+    }
+
+    @Command(description = "Record where a node runs, so that swaps can spread the seats.")
+    void locate(
+            @Mixin Draft draft,
+            @Parameters(paramLabel = "NODE") String node,
+            @Parameters(paramLabel = "SITE[/MACHINE]") String location)
+            throws IOException {
+        draft.write(new Change.LocateNode(node, Location.parse(location)));
     }
 
     @Command(description = "Change a parameter. 'meridian roster parameters' lists them.")

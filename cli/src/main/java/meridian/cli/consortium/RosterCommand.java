@@ -42,11 +42,11 @@ public final class RosterCommand extends CommandGroup {
         }
     }
 
-    @Command(description = "Each node's role, address and public keys.")
+    @Command(description = "Each node's role, address, location and public keys.")
     void nodes(@Mixin ClusterOption dir) throws IOException {
         Roster roster = OwnNodes.stateOf(dir.open()).roster();
         var csv = new CsvOutput(
-                Terminal.out(), "node", "bank", "role", "resting", "address", "identity_key", "voting_key");
+                Terminal.out(), "node", "bank", "role", "resting", "address", "location", "identity_key", "voting_key");
         for (Node node : roster.nodes()) {
             csv.row(
                     node.name(),
@@ -54,6 +54,7 @@ public final class RosterCommand extends CommandGroup {
                     Json.nameOf(roster.roleOf(node)),
                     node.resting(),
                     node.address(),
+                    node.location(),
                     node.identityKey(),
                     node.votingKey());
         }

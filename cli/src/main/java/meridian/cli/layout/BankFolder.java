@@ -28,6 +28,7 @@ import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.replica.ledger.OpeningBalances;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /// One real bank's folder. It ends up shaped like a sandbox that holds only this bank's processes, so the same
 /// commands start, stop and use them. Their HTTP servers listen on loopback.
 public final class BankFolder {
-    private static final Pattern NODE = Pattern.compile("((core|standby|watcher)-[^=]+)=(.+)");
+    private static final Pattern NODE = Pattern.compile("((core|standby|watcher)-[^=]+)=([^@]+)(?:@(.*))?");
     private static final String DESCRIPTION = ".bank.json";
 
     private final Path dir;
@@ -190,8 +191,12 @@ public final class BankFolder {
     private static NodePlan plan(String spec) {
         var parts = NODE.matcher(spec);
         if (!parts.matches())
-            throw new CommandFailure("a node is NAME=HOST:PORT, and its name begins with core-, standby- or watcher-");
+            throw new CommandFailure(
+                    "a node is NAME=HOST:PORT[@SITE], and its name begins with core-, standby- or watcher-");
         return new NodePlan(
-                parts.group(1), Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT)), Address.parse(parts.group(3)));
+                parts.group(1),
+                Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT)),
+                Address.parse(parts.group(3)),
+                parts.group(4) == null ? Location.UNKNOWN : Location.parse(parts.group(4)));
     }
 }

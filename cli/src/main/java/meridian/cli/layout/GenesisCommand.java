@@ -18,6 +18,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.proof.RosterFile;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.membership.Crowding;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,9 +43,9 @@ public final class GenesisCommand extends CommandGroup {
             @Option(
                             names = "--node",
                             required = true,
-                            paramLabel = "NAME=HOST:PORT",
+                            paramLabel = "NAME=HOST:PORT[@SITE]",
                             description =
-                                    "Once for each node. The name begins with core-, standby- or watcher-. Its HTTP server takes PORT+1 on loopback.")
+                                    "Once for each node. The name begins with core-, standby- or watcher-. Its HTTP server takes PORT+1 on loopback. Swaps spread the seats over the sites.")
                     List<String> nodes)
             throws IOException {
         BankFolder.describe(dir.dir(), bank, bic, nodes);
@@ -85,6 +86,10 @@ public final class GenesisCommand extends CommandGroup {
                         opening.spellings().format(genesis.opening().supply()),
                         currency,
                         genesis.opening().accounts()));
+        if (Crowding.of(genesis.roster()).inSites() > 0) {
+            Terminal.note("More than %d seats share a site, or name none. Losing such a site stops the ledger"
+                    .formatted(genesis.roster().committee().faults()));
+        }
     }
 
     @Command(description = "Step 3: check that every bank signed the same genesis, and set up the processes.")

@@ -2,8 +2,10 @@ package meridian.cli.layout;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -49,10 +51,18 @@ public final class LayoutCommand implements Subcommand {
             description = "For the gateways: by default one process each, with an even share of the load.")
     List<String> gatewayHosts = List.of();
 
+    @Option(
+            names = "--sites",
+            split = ",",
+            paramLabel = "HOST=SITE",
+            description = "Where the hosts are, so that swaps spread the seats over the sites as well as the hosts.")
+    Map<String, String> sites = new LinkedHashMap<>();
+
     @Override
     public Integer call() throws IOException {
         Size size = options.size(hostsFor(ProcessKind.GATEWAY).size());
-        Placement placement = Placement.of(size, options.basePort(), this::hostsFor);
+        Placement placement =
+                Placement.of(size, options.basePort(), this::hostsFor).withSites(sites);
         Sandbox.create(dir.dir(), placement, options.opening(size), options.drill());
         var csv = new CsvOutput(Terminal.out(), "name", "host", "http_port", "banks");
         for (Spot spot : placement.all()) {

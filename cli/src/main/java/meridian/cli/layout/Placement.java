@@ -3,18 +3,21 @@ package meridian.cli.layout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ProcessKind;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Location;
 
 /// Which process runs where, on which ports, and for which banks.
 ///
 /// The base port is kept for a benchmark's hosts to meet at. Each process then has three: for its peers, for HTTP,
 /// and a spare.
-record Placement(int basePort, List<Spot> nodes, List<Spot> gateways) {
+record Placement(int basePort, List<Spot> nodes, List<Spot> gateways, Map<String, String> sitesByHost) {
     static final String LOOPBACK = "127.0.0.1";
+    private static final String ONLY_SITE = "main";
     private static final int PORTS_PER_PROCESS = 3;
     private static final int MAX_PORT = 0xffff;
 
@@ -48,7 +51,27 @@ record Placement(int basePort, List<Spot> nodes, List<Spot> gateways) {
             }
         }
         int nodes = voters + size.watchers();
-        return new Placement(basePort, all.subList(0, nodes), all.subList(nodes, processes));
+        return new Placement(basePort, all.subList(0, nodes), all.subList(nodes, processes), Map.of());
+    }
+
+    /// Takes the site of every host that has a core node or a standby, or of none.
+    Placement withSites(Map<String, String> sites) {
+        for (String host : sites.keySet()) {
+            if (!hosts().contains(host)) throw new CommandFailure("--sites names " + host + ", which runs nothing");
+        }
+        for (Spot node : nodes) {
+            String host = node.peers().host();
+            if (!sites.isEmpty() && node.kind() != ProcessKind.WATCHER && !sites.containsKey(host))
+                throw new CommandFailure("--sites gives no site for " + host + ", which runs " + node.name());
+        }
+        var placed = new Placement(basePort, nodes, gateways, sites);
+        nodes.forEach(placed::locationOf);
+        return placed;
+    }
+
+    Location locationOf(Spot node) {
+        String host = node.peers().host();
+        return isLoopback() ? Location.UNKNOWN : Location.parse(sitesByHost.getOrDefault(host, ONLY_SITE) + "/" + host);
     }
 
     private static List<List<String>> inTurn(List<String> banks, int first, int count) {

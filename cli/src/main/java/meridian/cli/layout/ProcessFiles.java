@@ -78,7 +78,7 @@ final class ProcessFiles {
         PublicKey identity =
                 KeyFile.create(dir.resolve(plan.name(), IDENTITY_KEY)).key();
         PublicKey voting = plan.role() == Role.WATCHER ? null : createVotingKey(plan.name());
-        return new NodeDescription(plan.name(), plan.role(), identity, voting, plan.address());
+        return new NodeDescription(plan.name(), plan.role(), identity, voting, plan.address(), plan.location());
     }
 
     Signer governanceKey(String bank) {

@@ -77,7 +77,8 @@ final class Sandbox {
     private List<NodePlan> plansOf(String bank) {
         return placement.nodes().stream()
                 .filter(node -> node.banks().contains(bank))
-                .map(node -> new NodePlan(node.name(), Role.valueOf(node.kind().name()), node.peers()))
+                .map(node -> new NodePlan(
+                        node.name(), Role.valueOf(node.kind().name()), node.peers(), placement.locationOf(node)))
                 .toList();
     }
 

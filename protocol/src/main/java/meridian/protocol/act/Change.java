@@ -8,6 +8,7 @@ import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
@@ -29,7 +30,8 @@ public sealed interface Change extends Writable {
             .with(9, RevokeKey.class, in -> new RevokeKey(Names.read(in), PublicKey.read(in)))
             .with(10, ReplaceNodeKey.class, in -> new ReplaceNodeKey(Names.read(in), ProvenKey.read(in)))
             .with(11, MoveNode.class, in -> new MoveNode(Names.read(in), Address.read(in)))
-            .with(12, RestNode.class, in -> new RestNode(Names.read(in), in.bool()));
+            .with(12, RestNode.class, in -> new RestNode(Names.read(in), in.bool()))
+            .with(13, LocateNode.class, in -> new LocateNode(Names.read(in), Location.read(in)));
 
     enum KeyKind {
         PAYMENT,
@@ -230,6 +232,23 @@ public sealed interface Change extends Writable {
         }
     }
 
+    record LocateNode(String node, Location location) implements Change {
+        public LocateNode {
+            Names.checkNode(node);
+            require(location.isKnown(), "a location cannot be empty");
+        }
+
+        @Override
+        public String describe() {
+            return "locate " + node + " in " + location;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.text(node).put(location);
+        }
+    }
+
     private static String withNodes(BankDescription bank) {
         return bank.name() + " with the governance key " + bank.governanceKey()
                 + bank.nodes().stream()
@@ -238,7 +257,8 @@ public sealed interface Change extends Writable {
     }
 
     private static String spelledOut(NodeDescription node) {
-        return Json.nameOf(node.role()) + " " + node.name() + " at " + node.address() + " with the identity key "
+        String where = node.address() + (node.location().isKnown() ? " in " + node.location() : "");
+        return Json.nameOf(node.role()) + " " + node.name() + " at " + where + " with the identity key "
                 + node.identityKey();
     }
 }

@@ -16,7 +16,9 @@ public record Complaint(String member, Reason reason) implements Writable {
         /// Signed a result other than the certified one.
         CONTRADICTING,
         /// Signing, but always late.
-        SLOW
+        SLOW,
+        /// At no fault, but in a site or on a machine with too many seats.
+        CROWDED
     }
 
     public static Complaint read(Reader in) {

@@ -12,6 +12,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Role;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,13 @@ public record BankSecrets(
         byte[] governanceSeed,
         SortedMap<String, byte[]> identitySeeds) {
 
-    public record NodePlan(String name, Role role, Address address) {
+    public record NodePlan(String name, Role role, Address address, Location location) {
         public NodePlan {
             Names.checkNode(name);
+        }
+
+        public NodePlan(String name, Role role, Address address) {
+            this(name, role, address, Location.UNKNOWN);
         }
     }
 
@@ -50,7 +55,7 @@ public record BankSecrets(
             require(identitySeeds.put(plan.name(), seed) == null, "two nodes are called " + plan.name());
             PublicKey votingKey = plan.role() == Role.WATCHER ? null : newVotingKey.apply(plan.name());
             nodes.add(new NodeDescription(
-                    plan.name(), plan.role(), scheme.signer(seed).key(), votingKey, plan.address()));
+                    plan.name(), plan.role(), scheme.signer(seed).key(), votingKey, plan.address(), plan.location()));
         }
         byte[] payment = newSeed(random);
         byte[] gateway = newSeed(random);

@@ -18,6 +18,7 @@ public record Node(
         PublicKey identityKey,
         @Nullable PublicKey votingKey,
         Address address,
+        Location location,
         boolean convicted,
         boolean resting)
         implements Writable {
@@ -34,23 +35,27 @@ public record Node(
     }
 
     public Node withIdentityKey(PublicKey key) {
-        return new Node(name, bank, key, votingKey, address, convicted, resting);
+        return new Node(name, bank, key, votingKey, address, location, convicted, resting);
     }
 
     public Node withVotingKey(PublicKey key) {
-        return new Node(name, bank, identityKey, key, address, convicted, resting);
+        return new Node(name, bank, identityKey, key, address, location, convicted, resting);
     }
 
     public Node withAddress(Address moved) {
-        return new Node(name, bank, identityKey, votingKey, moved, convicted, resting);
+        return new Node(name, bank, identityKey, votingKey, moved, location, convicted, resting);
+    }
+
+    public Node withLocation(Location approved) {
+        return new Node(name, bank, identityKey, votingKey, address, approved, convicted, resting);
     }
 
     public Node withConvicted(boolean isConvicted) {
-        return new Node(name, bank, identityKey, votingKey, address, isConvicted, resting);
+        return new Node(name, bank, identityKey, votingKey, address, location, isConvicted, resting);
     }
 
     public Node withResting(boolean isResting) {
-        return new Node(name, bank, identityKey, votingKey, address, convicted, isResting);
+        return new Node(name, bank, identityKey, votingKey, address, location, convicted, isResting);
     }
 
     public static Node read(Reader in) {
@@ -60,6 +65,7 @@ public record Node(
                 PublicKey.read(in),
                 in.optional(PublicKey::read),
                 Address.read(in),
+                Location.read(in),
                 in.bool(),
                 in.bool());
     }
@@ -71,6 +77,7 @@ public record Node(
                 .put(identityKey)
                 .optional(votingKey)
                 .put(address)
+                .put(location)
                 .bool(convicted)
                 .bool(resting);
     }

@@ -41,6 +41,10 @@ final class Draft {
         allowances = allowances.spend(allowance, burst, refillTicks, now.ticks());
     }
 
+    LostSeats lostSeats() {
+        return new LostSeats(enactments, roster.parameters(), now);
+    }
+
     /// Gives a seat to another node, or to the same node with another key, which ends the epoch at this block.
     void reseat(String leaving, Node joining) {
         Committee committee = roster.committee();

@@ -82,6 +82,8 @@ final class GovernanceRules {
                 roster.with(roster.requireNode(node).withAddress(address));
             case Change.RestNode(var node, var resting) ->
                 roster.with(roster.requireNode(node).withResting(resting));
+            case Change.LocateNode(var node, var location) ->
+                roster.with(roster.requireNode(node).withLocation(location));
         };
     }
 

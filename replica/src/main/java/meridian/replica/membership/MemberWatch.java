@@ -35,6 +35,7 @@ final class MemberWatch {
     private volatile SortedMap<String, Conduct> others = Collections.emptySortedMap();
     private volatile SortedMap<String, Long> lagMillis = Collections.emptySortedMap();
     private long lookedNanos;
+    private boolean isAtEase;
 
     /// @param maxStep the most that one look may count; a longer gap is this node's own pause
     MemberWatch(SigningDomain domain, String self, Duration maxStep) {
@@ -78,8 +79,10 @@ final class MemberWatch {
         lookedNanos = nowNanos;
         own.takeIn();
         others.values().forEach(conduct -> conduct.review(own, domain));
-        if (isKeepingUp(roster.committee(), nowNanos)) {
-            boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
+        boolean isKeepingUp = isKeepingUp(roster.committee(), nowNanos);
+        boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
+        isAtEase = isKeepingUp && !isBurst && alongside(nowNanos) == others.size();
+        if (isKeepingUp) {
             for (Conduct conduct : others.values()) {
                 conduct.chargeSilence(elapsedNanos);
                 long lagNanos = conduct.lagNanos(own, nowNanos);
@@ -99,6 +102,11 @@ final class MemberWatch {
         return urgent.isEmpty() ? complaints : urgent;
     }
 
+    /// Whether every member kept up at the last look, and with room to spare.
+    boolean isAtEase() {
+        return isAtEase;
+    }
+
     /// As of the last look, by member. May be called from any thread.
     SortedMap<String, Long> lagMillis() {
         return lagMillis;
@@ -115,9 +123,12 @@ final class MemberWatch {
 
     /// Among f+1 members that sign this node's latest results, one is honest, so those results are the latest.
     private boolean isKeepingUp(Committee committee, long nowNanos) {
-        long alongside = others.values().stream()
+        return own.advancedSince(nowNanos - RUNNING_NANOS) && alongside(nowNanos) > committee.faults();
+    }
+
+    private long alongside(long nowNanos) {
+        return others.values().stream()
                 .filter(conduct -> conduct.lagNanos(own, nowNanos) < RUNNING_NANOS)
                 .count();
-        return own.advancedSince(nowNanos - RUNNING_NANOS) && alongside > committee.faults();
     }
 }

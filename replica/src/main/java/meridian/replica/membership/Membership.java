@@ -36,9 +36,9 @@ import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
 
-/// One node's share in keeping every seat filled. A member complains of those that fail it and offers a swap once
-/// enough others agree; a standby answers that it is ready; a fenced node has its fresh key ordered. Nothing here is
-/// trusted: the acts that it offers are judged again by execution. It has a loop of its own, so a
+/// One node's share in keeping the seats filled and spread. A member complains of those that fail it or are
+/// crowded, and offers a swap once enough others agree; a standby answers that it is ready; a fenced node has its
+/// fresh key ordered. Nothing here is trusted: execution judges the acts again. It has a loop of its own, so a
 /// backlog of blocks never delays a complaint, and checking signatures never delays a block.
 public final class Membership implements Part {
     private static final System.Logger LOG = System.getLogger(Membership.class.getName());
@@ -176,6 +176,7 @@ public final class Membership implements Part {
     /// Attests on a round's first tick and plans on its last, when the answers are in.
     private void pursueSwap(Current now, List<Complaint> complaints) {
         List<String> leaving = toReplace(now.roster(), complaints);
+        if (ticks % TICKS_PER_ROUND == 0) spreadSeats(now, leaving.isEmpty() && watch.isAtEase());
         if (leaving.isEmpty()) {
             ticksWanting = 0;
             report = SeatReport.CALM;
@@ -184,12 +185,32 @@ public final class Membership implements Part {
         long step = ticksWanting++ % TICKS_PER_ROUND;
         if (step == 0) attest(now, complaints, membersAndCandidates(now.roster()));
         if (step != TICKS_PER_ROUND - 1) return;
-        List<String> ready = planner.readyStandbys(now.state(), now.next());
+        List<String> ready = planner.readyStandbys(now.roster(), now.next());
         publish(new SeatReport(
                 complaints, ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(), ready, watch.lagMillis()));
-        if (ready.isEmpty()) return;
-        planner.plan(leaving, ready.getFirst(), now.state(), now.next())
-                .ifPresent(swap -> offer(swap.toBytes(), now.roster()));
+        offerSwap(now, SwapPlanner.replacements(leaving, ready, now.state(), now.next()));
+    }
+
+    /// Asks the standbys that are better placed whether they are ready, and complains of crowding once one stays so.
+    private void spreadSeats(Current now, boolean isAtEase) {
+        List<Move> wanted = isAtEase ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
+        List<Move> steady = planner.steady(wanted, now.roster(), now.next());
+        if (wanted.isEmpty()) return;
+        var complaints = steady.stream()
+                .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))
+                .distinct()
+                .toList();
+        var standbys = wanted.stream()
+                .map(move -> new Peer.Node(move.joining()))
+                .distinct()
+                .toList();
+        attest(now, complaints, steady.isEmpty() ? standbys : membersAndCandidates(now.roster()));
+        offerSwap(now, steady);
+    }
+
+    private void offerSwap(Current now, List<Move> moves) {
+        if (moves.isEmpty()) return;
+        planner.plan(moves, now.state(), now.next()).ifPresent(swap -> offer(swap.toBytes(), now.roster()));
     }
 
     /// Those that do not vote come first, then those that may not stay.

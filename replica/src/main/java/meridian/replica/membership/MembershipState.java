@@ -62,6 +62,10 @@ public final class MembershipState implements Writable {
         }
     }
 
+    LostSeats lostSeats(Moment now) {
+        return new LostSeats(enactments(), roster.parameters(), now);
+    }
+
     public Roster roster() {
         return roster;
     }

@@ -131,9 +131,21 @@ final class SeatRules {
                 .findFirst()
                 .orElseThrow(() -> new MalformedException("fewer than 2f+1 members complain of " + swap.leaving()));
         Parameters parameters = draft.roster.parameters();
-        if (reason == Complaint.Reason.SLOW)
-            draft.spend("swaps for slowness", 1, parameters.get(Parameter.SLOWNESS_MILLIS));
-        else draft.spend("swaps", committee.faults() + 1, parameters.get(Parameter.SILENCE_MILLIS) / 2);
+        long swapTicks = parameters.get(Parameter.SILENCE_MILLIS) / 2;
+        switch (reason) {
+            case SILENT, ABSENT, CONTRADICTING -> draft.spend("swaps", committee.faults() + 1, swapTicks);
+            case SLOW -> draft.spend("swaps for slowness", 1, parameters.get(Parameter.SLOWNESS_MILLIS));
+            case CROWDED -> {
+                requireRelief(draft, new Move(swap.leaving(), swap.joining()));
+                draft.spend("swaps for crowding", 1, swapTicks);
+            }
+        }
         return new Complaint(swap.leaving(), reason);
+    }
+
+    /// A complaint names no standby, so a lying leader could otherwise use it to seat any.
+    private static void requireRelief(Draft draft, Move move) {
+        require(Crowding.isEasedBy(move, draft.roster), "the seats would be no better spread");
+        require(!draft.lostSeats().isOnProbation(move.joining()), move.joining() + " lost a seat too recently");
     }
 }

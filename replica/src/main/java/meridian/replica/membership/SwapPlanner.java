@@ -3,17 +3,18 @@ package meridian.replica.membership;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
-import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 
 /// Gathers the latest attestation of each node, and builds a swap once they allow one.
@@ -23,6 +24,7 @@ final class SwapPlanner {
 
     private final SigningDomain domain;
     private final SortedMap<String, Attestation.Signed> latest = new TreeMap<>();
+    private final Map<String, Long> readySince = new HashMap<>();
 
     SwapPlanner(SigningDomain domain) {
         this.domain = domain;
@@ -34,33 +36,67 @@ final class SwapPlanner {
 
     void clear() {
         latest.clear();
+        readySince.clear();
     }
 
-    /// The standbys that could take a seat now. One that never lost a seat comes first and the latest to lose one
-    /// last, so a standby that says it is ready and then does nothing is not chosen again while there is another.
-    List<String> readyStandbys(MembershipState state, Moment now) {
-        Roster roster = state.roster();
-        var unseatedAt = new HashMap<String, Long>();
-        for (Enactment enactment : state.enactments()) {
-            if (enactment.deed() instanceof Enactment.Swapped swapped)
-                unseatedAt.put(swapped.leaving(), enactment.at().height());
-        }
+    /// The standbys that could take a seat now.
+    List<String> readyStandbys(Roster roster, Moment now) {
         return roster.nodes().stream()
                 .filter(node -> roster.isCandidate(node)
                         && validAttestationOf(node.name(), roster, now).isPresent())
                 .map(Node::name)
-                .sorted(Comparator.comparing(name -> unseatedAt.getOrDefault(name, 0L)))
                 .toList();
     }
 
-    /// The first of these members that the rules would now replace by this standby.
-    Optional<Act.Swap> plan(List<String> leaving, String joining, MembershipState state, Moment now) {
+    /// The best of these standbys for each member's seat: not on probation, then the one that spreads the seats best,
+    /// then the one that has not lost a seat for longest. So one that says it is ready and then does nothing is
+    /// not chosen again at once.
+    static List<Move> replacements(List<String> leaving, List<String> standbys, MembershipState state, Moment now) {
+        LostSeats lost = state.lostSeats(now);
+        var best = Comparator.<Move, Boolean>comparing(move -> lost.isOnProbation(move.joining()))
+                .thenComparing(move -> Crowding.after(move, state.roster()))
+                .thenComparing(move -> lost.lastHeightOf(move.joining()));
+        return leaving.stream()
+                .flatMap(member -> standbys.stream().map(standby -> new Move(member, standby)).min(best).stream())
+                .toList();
+    }
+
+    /// The moves that would spread the seats better, whether or not their standbys are ready.
+    static List<Move> reliefs(MembershipState state, Moment now) {
+        List<Move> moves = Crowding.movesThatEase(state.roster());
+        if (moves.isEmpty()) return moves;
+        LostSeats lost = state.lostSeats(now);
+        return moves.stream()
+                .filter(move -> !lost.isOnProbation(move.joining()))
+                .toList();
+    }
+
+    /// The moves whose standby has been wanted and ready at every call for as long as a member may be silent. A seat
+    /// that works is not given to a node that has only just come back.
+    List<Move> steady(List<Move> wanted, Roster roster, Moment now) {
+        List<String> ready = wanted.stream()
+                .map(Move::joining)
+                .distinct()
+                .filter(standby -> validAttestationOf(standby, roster, now).isPresent())
+                .toList();
+        readySince.keySet().retainAll(ready);
+        ready.forEach(standby -> readySince.putIfAbsent(standby, now.ticks()));
+        long since = now.ticks() - roster.parameters().get(Parameter.SILENCE_MILLIS);
+        return wanted.stream()
+                .filter(move -> readySince.getOrDefault(move.joining(), Long.MAX_VALUE) <= since)
+                .toList();
+    }
+
+    /// The first of these moves that the rules would now allow.
+    Optional<Act.Swap> plan(List<Move> moves, MembershipState state, Moment now) {
         Roster roster = state.roster();
-        var attestations = Stream.concat(roster.committee().members().stream().map(Member::name), Stream.of(joining))
+        var attestations = Stream.concat(
+                        roster.committee().members().stream().map(Member::name),
+                        moves.stream().map(Move::joining).distinct())
                 .flatMap(name -> validAttestationOf(name, roster, now).stream())
                 .toList();
-        return leaving.stream()
-                .map(member -> new Act.Swap(member, joining, without(attestations, member)))
+        return moves.stream()
+                .map(move -> new Act.Swap(move.leaving(), move.joining(), ofCommitteeAfter(move, attestations, roster)))
                 .filter(swap -> state.refusalOf(swap.toBytes(), now).isEmpty())
                 .findFirst();
     }
@@ -71,9 +107,12 @@ final class SwapPlanner {
                         signed.statement().isCurrent(roster, now, READY_TICKS) && signed.holds(roster, now, domain));
     }
 
-    private static List<Attestation.Signed> without(List<Attestation.Signed> attestations, String node) {
-        return attestations.stream()
-                .filter(signed -> !signed.statement().node().equals(node))
+    private static List<Attestation.Signed> ofCommitteeAfter(Move move, List<Attestation.Signed> all, Roster roster) {
+        return all.stream()
+                .filter(signed -> {
+                    String node = signed.statement().node();
+                    return roster.isSeated(node) ? !node.equals(move.leaving()) : node.equals(move.joining());
+                })
                 .toList();
     }
 }

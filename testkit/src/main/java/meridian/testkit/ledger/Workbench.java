@@ -31,6 +31,7 @@ import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Certificate;
@@ -207,7 +208,8 @@ public final class Workbench {
         int number = banks.size() + 1;
         List<BankSecrets.NodePlan> nodes = number > SEATS
                 ? List.of()
-                : List.of(new BankSecrets.NodePlan("core-" + number, Role.CORE, new Address("localhost", number)));
+                : List.of(new BankSecrets.NodePlan(
+                        "core-" + number, Role.CORE, new Address("localhost", number), new Location("site-" + number)));
         var secrets = BankSecrets.create(
                 "B%03d".formatted(number), null, nodes, _ -> newVoter().key(), SCHEME, random);
         banks.add(secrets);

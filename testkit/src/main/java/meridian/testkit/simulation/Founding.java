@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.BankSecrets;
@@ -15,6 +16,7 @@ import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.replica.ledger.Ledger;
@@ -45,8 +47,17 @@ final class Founding {
     final Genesis genesis;
     final SigningDomain domain;
     private final Map<AccountId, Long> opening = new TreeMap<>();
+    private final Function<String, Location> locations;
 
-    Founding(int cores, int standbys, int watchers, int payingBanks, Parameters parameters, Dice dice) {
+    Founding(
+            int cores,
+            int standbys,
+            int watchers,
+            int payingBanks,
+            Parameters parameters,
+            Function<String, Location> locations,
+            Dice dice) {
+        this.locations = locations;
         var plans = new ArrayList<List<NodePlan>>();
         while (plans.size() < Math.max(cores + standbys, payingBanks)) plans.add(new ArrayList<>());
         for (int i = 0; i < cores; i++) plans.get(i).add(plan(Role.CORE, i, dice));
@@ -71,7 +82,7 @@ final class Founding {
     private NodePlan plan(Role role, int index, Dice dice) {
         String name = role.name().toLowerCase(Locale.ROOT) + "-" + (index + 1);
         volumes.put(name, new Volume(dice.fork()));
-        return new NodePlan(name, role, new Address(name, 9000));
+        return new NodePlan(name, role, new Address(name, 9000), locations.apply(name));
     }
 
     private BankSecrets foundBank(List<NodePlan> nodes, Dice dice) {

@@ -1,6 +1,8 @@
 package meridian.testkit.simulation;
 
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.invariant.Checker;
 import meridian.testkit.simulation.machine.Dice;
@@ -24,6 +26,7 @@ public final class Simulation {
     private int watchers;
     private int banks = 2;
     private int sites = 1;
+    private Function<String, Location> locations = _ -> Location.UNKNOWN;
     private Tuning tuning = Tuning.SMALL;
 
     private Simulation(long seed) {
@@ -62,6 +65,12 @@ public final class Simulation {
         return this;
     }
 
+    /// Where the roster says that each node is, by its name. The network knows nothing of it.
+    public Simulation located(Function<String, Location> byName) {
+        locations = byName;
+        return this;
+    }
+
     public Simulation tuned(UnaryOperator<Tuning> change) {
         tuning = change.apply(tuning);
         return this;
@@ -75,7 +84,7 @@ public final class Simulation {
     public Consortium found() {
         var dice = new Dice(seed);
         var scheduler = new Scheduler();
-        var founding = new Founding(cores, standbys, watchers, banks, tuning.parameters(), dice.fork());
+        var founding = new Founding(cores, standbys, watchers, banks, tuning.parameters(), locations, dice.fork());
         var network = new SimNetwork(scheduler, dice.fork());
         Checker checker = founding.newChecker();
         network.tap(checker);

@@ -16,6 +16,7 @@ import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
@@ -57,7 +58,7 @@ class DeliveryTest {
     @Test
     void anUnusedConnectionToAWatcherIsClosedAndTheNextMessageStillArrives() throws Exception {
         Node b = sandbox.entry(B);
-        var watcher = new Node("b", 0, b.identityKey(), null, b.address(), false, false);
+        var watcher = new Node("b", 0, b.identityKey(), null, b.address(), Location.UNKNOWN, false, false);
         Roster old = sandbox.roster;
         var roster = new Roster(old.banks(), List.of(sandbox.entry(A), watcher), old.committee(), old.parameters());
         var a = sandbox.node(A, atA);
@@ -99,7 +100,8 @@ class DeliveryTest {
         var atGateway = new Inbox();
         var gateway = sandbox.gateway(sandbox.gatewayKey, atGateway);
         var entry = sandbox.entry(B);
-        gateway.update(sandbox.roster.with(new Node("b", 0, entry.identityKey(), null, entry.address(), false, false)));
+        gateway.update(sandbox.roster.with(
+                new Node("b", 0, entry.identityKey(), null, entry.address(), Location.UNKNOWN, false, false)));
         gateway.send(B, onVotesLane(1));
 
         b.send(atB.next().from(), onQueriesLane(2));

@@ -21,6 +21,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.port.Receiver;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Roster;
@@ -82,8 +83,16 @@ final class Sandbox implements AutoCloseable {
         roster = new Roster(
                 List.of(bank),
                 List.of(
-                        new Node("a", 0, keyOfA.key(), votingKey, FreePorts.next(), false, false),
-                        new Node("b", 0, keyOfB.key(), newKey().key(), FreePorts.next(), false, false)),
+                        new Node("a", 0, keyOfA.key(), votingKey, FreePorts.next(), Location.UNKNOWN, false, false),
+                        new Node(
+                                "b",
+                                0,
+                                keyOfB.key(),
+                                newKey().key(),
+                                FreePorts.next(),
+                                Location.UNKNOWN,
+                                false,
+                                false)),
                 new Committee(1, 1, List.of(new Member("a", 0, "B01", votingKey))),
                 Parameters.defaults());
     }

@@ -8,6 +8,7 @@ import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
@@ -32,6 +33,8 @@ public record Counts(Map<Measure, Long> values) {
         OPERATIONS(Long::sum),
         EPOCH_CHANGES(Long::sum),
         SWAPS(Long::sum),
+        /// Those among them that only spread the seats.
+        SWAPS_FOR_CROWDING(Long::sum),
         FENCES(Long::sum),
         CONVICTIONS(Long::sum),
         /// A gateway became its bank's writer after another process had been.
@@ -76,6 +79,7 @@ public record Counts(Map<Measure, Long> values) {
         values.put(Measure.OPERATIONS, consortium.chain().operations());
         values.put(Measure.EPOCH_CHANGES, consortium.committee().epoch() - 1);
         values.put(Measure.SWAPS, swaps(consortium));
+        values.put(Measure.SWAPS_FOR_CROWDING, swapsForCrowding(consortium.chain()));
         values.put(
                 Measure.FENCES,
                 consortium.nodes().stream().mapToLong(SimNode::fences).sum());
@@ -149,6 +153,13 @@ public record Counts(Map<Measure, Long> values) {
             sitting = next;
         }
         return swaps;
+    }
+
+    private static long swapsForCrowding(Chain chain) {
+        return chain.deeds().stream()
+                .filter(deed -> deed instanceof Enactment.Swapped swapped
+                        && new Complaint(swapped.leaving(), Complaint.Reason.CROWDED).equals(swapped.complaint()))
+                .count();
     }
 
     private static long takeovers(Consortium consortium) {

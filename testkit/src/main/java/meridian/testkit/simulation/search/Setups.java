@@ -2,7 +2,9 @@ package meridian.testkit.simulation.search;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import meridian.client.ClientSettings;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.replica.consensus.OrderingSettings;
 import meridian.replica.follower.FollowerSettings;
@@ -32,6 +34,7 @@ final class Setups {
                 .watchers(dice.nextInt(3))
                 .banks(2 + dice.nextInt(2) + extraBanks)
                 .sites(1 + dice.nextInt(4))
+                .located(locations(new Dice(~seed)))
                 .tuned(tuning -> tuning.with(startsCold ? ordering(dice).forColdStart() : ordering(dice))
                         .with(client(dice)))
                 .parameter(Parameter.SILENCE_MILLIS, dice.scale(500, 6000))
@@ -44,6 +47,12 @@ final class Setups {
         for (SimNode node : consortium.nodes()) node.configure(follower(dice, snapshotWork, prunes));
         consortium.network().setWeather(Weather.CALM.withDelay(dice.millis(1, 20), dice.millis(1, 4)));
         return consortium;
+    }
+
+    /// Half of the consortiums say where their nodes are, and most of those begin crowded.
+    private static Function<String, Location> locations(Dice dice) {
+        if (dice.nextBoolean()) return _ -> Location.UNKNOWN;
+        return _ -> new Location("site-" + dice.nextInt(4) + "/machine-" + dice.nextInt(2));
     }
 
     private static OrderingSettings ordering(Dice dice) {
