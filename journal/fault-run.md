@@ -58,8 +58,8 @@ machines could be had, so members shared theirs. The draws differ from what ran 
 went, after the first ten minutes, to its members' machines only, and the last four total outages were shortened by the time
 that cutting the power took.
 
-- Power could be cut on one machine at a time. So all processes were frozen within a second of each other, and then each
-  machine lost its unsynced writes. Watchers kept their data on a disk where a power loss is only a kill.
+- All processes were frozen within a second of each other, and then one machine after another lost its unsynced writes.
+  Watchers kept their data on a disk where a power loss is only a kill.
 - That volume holds 8 GiB. Block files that had been sealed for over a minute were moved to another disk and linked, so
   nodes kept every block and four of them exported the same transfers or balances.
 
@@ -69,12 +69,21 @@ same without one. In that second one, a member's JVM was up after 3.4 s, listene
 replayed at 12.4, and the quorum was complete at 16.9. No step stalled: six or seven cold processes shared each machine.
 [What mended it](crowded-restart.md) has its own entry.
 
+| Other faults in that run | Times | Worst bank's wait with a quorum and its gateway started |
+|---|---|---|
+| Power loss on one member's machine, with its gateways | 9 | 4.0 to 9.2 s |
+| Four gateways killed, paused, wiped and rolled back | 3 | Up to 8.2 s. A wiped one first rebuilt for 8, 19 and 30 s, as the ledger grew |
+| A member's disk wiped or rolled back | 6 | Up to 4.8 s |
+| A lost site, two sites against two, a one-way partition | 4, 4, 8 | Up to 3.7 s |
+| The leader or two members killed or paused; power loss on watchers | 8, 3; 3 | Under 3 s |
+| Meanwhile: capped disks, 0.5 to 11% packet loss, a clock 2 to 120 s wrong | 7, 9, 12 | |
+
 **The list of faults was wrong once.** The first check reported 238 outcomes as certified without a quorum. The eight that
 it printed were of one call, sent at the very moment of a stop that another host had timed. We then measured the recorder's clock 56
 to 186 ms ahead of the members' hosts. With every fault taken as certainly in force 200 ms later, and healing times
 unchanged, the same record gave 30,097 such checks in place of 30,768, none broken, and the same misses of the 10 s.
 
-**Seen and left.**
+**Seen in that run.**
 
 - Swaps know nothing of sites or machines. At one time four seats were on two machines of one site, and one of the four
   lost sites took the quorum with it for its 18 s.
@@ -86,3 +95,48 @@ unchanged, the same record gave 30,097 such checks in place of 30,768, none brok
 - In the second run a bank waited 3.3 s after the leader's disk was wiped. We did not find out why.
 - A wiped gateway's rebuild grows with the ledger: 30 s after 27 minutes.
 - With one node paused, each `enact` took 4 to 6 s and `bank rotate-key` 15 s.
+
+## The same seed, three more times
+
+Each repeat had the first run's layout, traffic, limits and drawn faults, on thirteen other machines, and a change to the
+product came before each. Three things differed from the first run:
+
+- The seven machines lost their power together, a second after the freeze, and every total outage had its drawn 9 to 12 s.
+- Faults on processes were timed by the recorder's clock, from which no host's was over 0.1 s away. The 200 ms were kept.
+- When the traffic had ended, each bank read four pages of its feed.
+
+The last bank's wait after each start command, in seconds:
+
+| Commit | What had changed | Total power losses | A bare quorum returns |
+|---|---|---|---|
+| ff8c9e3 | | **18.4, 18.4, 17.3, 14.9, 21.2, 20.3** | 6.7, **10.2, 11.1**, in rising order |
+| f49c4eb | [The crowded restart](crowded-restart.md) | 9.3, **10.5**, 9.4, **10.6** | 9.97, 6.0 |
+| c3c1606 | A member that is still loading gives way once a quorum votes | 9.7, **10.4** | 6.9 |
+| 912617a | Members take snapshots twice as often | 8.6, 7.6, **13.2, 13.9, 26.1** | 5.1, **15.7, 13.8** |
+
+The run on f49c4eb was stopped after 21 minutes to try the next fix. Its 63,586,073 operations broke no other promise. The
+run on c3c1606 was stopped after eight minutes for the same reason, and its record was not checked. The run on 912617a
+lasted the whole 30 minutes, and its 26.1 s came with one machine's disk capped at 18 MiB/s. Its record was never checked
+to the end, and is lost with the scripts that drew the faults, so it says nothing about the other promises.
+
+**The misses came from machines with two seats.** Swaps had left two seats on some machines and none on others. On f49c4eb
+the fifth member had its state after 8.1 to 8.8 s, of which 3 to 4 were replay, and the gateways beside two loading members
+came last. On c3c1606 the quorum voted after 7.5 s and 25 banks were writing by 8.4. The other five shared a machine with two
+seats, and their gateways only listened at 7.5 s. So giving way came too late to help, and the replay had to shrink.
+
+## A hostile bank on real processes
+
+`rogue` signs by hand, since a flood through the SDK would keep to its window and prove little. It runs in its own process,
+so that its garbage is not in the small bank's waits. Its accounts pay themselves, which costs the members a whole transfer
+and leaves the benchmark's check of every balance in force.
+
+The first trial had seven members on one busy machine, with 5,000 transfers a second from the other banks for 10 s:
+
+| The rogue sends | It has certified, a second | p99 of a bank that sends 10 a second, ms |
+|---|---|---|
+| Nothing | | 10.5 |
+| 20,000/s to the leader; to the six others; to two of those | 19,985; 19,992; 19,971 | 13.4; 8.4; 10.1 |
+| 500,000/s to all | 490,071 | 19.3 |
+| 10,000 forged batches a second | 0 | 7.5 |
+
+While it sent to the six others, the leader was once deposed as slow. The machine may have been the cause.
