@@ -14,6 +14,8 @@ public final class Ports {
     /// Some systems hand out the ports from here on to outgoing connections.
     private static final int FIRST_EPHEMERAL = 16384;
 
+    private static final int PORTS = 1 << 16;
+
     private Ports() {}
 
     public static boolean isFree(int port) {
@@ -25,9 +27,10 @@ public final class Ports {
         }
     }
 
-    /// The first port of `count` free ones in a row.
+    /// The first port of `count` free ones in a row. It stays below the ephemeral ones, unless `from` is among them.
     public static int firstFreeRange(int from, int count) {
-        return IntStream.iterate(from, base -> base + count <= FIRST_EPHEMERAL, base -> base + count)
+        int end = from < FIRST_EPHEMERAL ? FIRST_EPHEMERAL : PORTS;
+        return IntStream.iterate(from, base -> base + count <= end, base -> base + count)
                 .filter(base -> IntStream.range(base, base + count).allMatch(Ports::isFree))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("no " + count + " ports in a row are free; give --base-port"));
