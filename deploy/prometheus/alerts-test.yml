@@ -8,6 +8,7 @@ tests:
       - { series: meridian_quorum_margin, values: NaN NaN NaN NaN NaN NaN NaN }
       - { series: meridian_standbys_ready, values: NaN NaN NaN NaN NaN NaN NaN }
       - { series: meridian_clock_skew_seconds, values: NaN NaN NaN NaN NaN NaN NaN }
+      - { series: meridian_seats_crowded, values: NaN NaN NaN NaN NaN NaN NaN }
       - { series: meridian_audit_lag_seconds, values: NaN NaN NaN NaN NaN NaN NaN }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 6m, exp_samples: [] }
@@ -19,6 +20,15 @@ tests:
       - { expr: count(ALERTS), eval_time: 1m, exp_samples: [{ value: 1 }] }
       - { expr: count(ALERTS), eval_time: 65m, exp_samples: [] }
       - { expr: count(ALERTS), eval_time: 72m, exp_samples: [{ value: 1 }] }
+  - name: crowded seats alert only if they do not move back
+    interval: 1m
+    input_series:
+      - { series: meridian_seats_crowded, values: 1x8 0 1x12 0 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 19m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertstate="firing", alertname="MeridianSeatsCrowded"})', eval_time: 20m, exp_samples: [{ value: 1 }] }
+      - { expr: count(ALERTS), eval_time: 23m, exp_samples: [] }
   - name: the last spare member failing is critical
     interval: 1m
     input_series:

@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "A silent or convicted member has not been replaced"
           runbook: docs/monitoring.md#meridianseatunfilled
+      - alert: MeridianSeatsCrowded
+        expr: meridian_seats_crowded > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One site holds so many seats that losing it would stop the ledger"
+          runbook: docs/monitoring.md#meridianseatscrowded
       - alert: MeridianFenced
         expr: meridian_fenced == 1
         for: 2m

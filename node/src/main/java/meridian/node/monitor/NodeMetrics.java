@@ -10,6 +10,8 @@ import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Role;
+import meridian.protocol.roster.Roster;
+import meridian.replica.membership.Crowding;
 import meridian.replica.seat.OrderingReport;
 import meridian.transport.http.Response;
 import meridian.transport.metrics.Metrics;
@@ -90,6 +92,7 @@ public final class NodeMetrics {
                 "seats.unfilled",
                 "Members that should have been replaced",
                 now -> now.seats().unfilled().size());
+        gauge("seats.crowded", "Seats beyond f in any one site", now -> crowdedSeats(now.roster()));
         gauge(
                 "fenced",
                 "1 while it waits for a new voting key",
@@ -119,6 +122,15 @@ public final class NodeMetrics {
         metrics.counter("disk.written.bytes", "Bytes written", Tags.empty(), files::writtenBytes);
         metrics.counter("disk.syncs", "Syncs of files", Tags.empty(), files::syncs);
         metrics.counter("disk.sync.seconds", "Time spent in those syncs", Tags.empty(), () -> files.syncNanos() / 1e9);
+    }
+
+    /// A ledger in one site, or with no locations, has nowhere to spread its seats to.
+    private static double crowdedSeats(Roster roster) {
+        long sites = roster.nodes().stream()
+                .map(node -> node.location().site())
+                .distinct()
+                .count();
+        return sites < 2 ? Double.NaN : Crowding.of(roster).inSites();
     }
 
     /// By their answers to the previous scrape's question.
