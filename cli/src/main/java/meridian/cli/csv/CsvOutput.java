@@ -3,6 +3,7 @@ package meridian.cli.csv;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.UUID;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,17 @@ public final class CsvOutput {
     public void row(@Nullable Object... cells) {
         try {
             line.setLength(0);
-            for (int i = 0; i < cells.length; i++) append(defused(cells[i]).toString(), i == 0);
+            for (int i = 0; i < cells.length; i++) {
+                switch (cells[i]) {
+                    case Long number -> nextCell(i).append(number.longValue());
+                    case Integer number -> nextCell(i).append(number.intValue());
+                    case UUID id -> nextCell(i).append(id);
+                    case BigDecimal amount -> nextCell(i).append(amount.toPlainString());
+                    case Number number -> nextCell(i).append(number);
+                    case null -> appendText("", i);
+                    case Object other -> appendText(other.toString(), i);
+                }
+            }
             FORMAT.println(line);
             out.append(line);
         } catch (IOException e) {
@@ -33,10 +44,15 @@ public final class CsvOutput {
         }
     }
 
+    private StringBuilder nextCell(int column) {
+        return column == 0 ? line : line.append(',');
+    }
+
     /// The library takes a lock for each cell, and most need none of its care.
-    private void append(String cell, boolean isFirst) throws IOException {
-        if (!isPlain(cell) || (isFirst && cell.isEmpty())) FORMAT.print(cell, line, isFirst);
-        else line.append(isFirst ? "" : ",").append(cell);
+    private void appendText(String text, int column) throws IOException {
+        String cell = !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ? "'" + text : text;
+        if (!isPlain(cell) || (column == 0 && cell.isEmpty())) FORMAT.print(cell, line, column == 0);
+        else nextCell(column).append(cell);
     }
 
     private static boolean isPlain(String cell) {
@@ -44,12 +60,5 @@ public final class CsvOutput {
             if (cell.charAt(i) <= ',') return false;
         }
         return true;
-    }
-
-    private static Object defused(@Nullable Object cell) {
-        if (cell instanceof BigDecimal amount) return amount.toPlainString();
-        if (cell instanceof Number) return cell;
-        String text = cell == null ? "" : cell.toString();
-        return !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ? "'" + text : text;
     }
 }

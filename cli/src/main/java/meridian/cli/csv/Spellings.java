@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.genesis.Genesis;
@@ -58,6 +59,13 @@ public final class Spellings {
         return AccountId.parse(text, this::bankIndex);
     }
 
+    /// Like [#account], but empty if the form is right and the bank does not exist.
+    public Optional<AccountId> knownAccount(String text) {
+        long number = AccountId.parse(text, _ -> 0).number();
+        int bank = bankIndex(bankOf(text));
+        return bank < 0 ? Optional.empty() : Optional.of(new AccountId(bank, number));
+    }
+
     /// Negative if there is no such bank.
     public int bankIndex(String name) {
         Integer exact = bankIndexes.get(name);
@@ -80,6 +88,10 @@ public final class Spellings {
 
     public String format(long minorUnits) {
         return Amount.format(minorUnits, decimals);
+    }
+
+    public String format(AccountId account) {
+        return account.format(banks.get(account.bank()));
     }
 
     /// A file needs no currency column, but one that names another currency must not be passed over.

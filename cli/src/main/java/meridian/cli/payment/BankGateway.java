@@ -1,11 +1,13 @@
 package meridian.cli.payment;
 
+import java.io.ByteArrayOutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -15,6 +17,7 @@ import meridian.client.Turn;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.chain.Limits;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,6 +29,7 @@ public final class BankGateway {
 
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration SLACK = Duration.ofSeconds(10);
+    private static final int TYPICAL_ORDER_BYTES = 112;
 
     private final ClusterHttp http;
     private final Entry gateway;
@@ -37,8 +41,14 @@ public final class BankGateway {
 
     /// A request's body, which can be made while an earlier request is being answered.
     public record Body(String path, int count, byte[] json) {
-        public static Body ofTransfers(List<Order> orders) {
-            return new Body("/v1/transfers", orders.size(), JSON.writeValueAsBytes(orders));
+        static Body ofTransfers(int count, IntFunction<Order> orders) {
+            var bytes = new ByteArrayOutputStream(count * TYPICAL_ORDER_BYTES);
+            try (JsonGenerator json = JSON.createGenerator(bytes)) {
+                json.writeStartArray();
+                for (int i = 0; i < count; i++) orders.apply(i).writeTo(json);
+                json.writeEndArray();
+            }
+            return new Body("/v1/transfers", count, bytes.toByteArray());
         }
 
         public static Body ofOperations(List<? extends JsonNode> operations) {
@@ -47,7 +57,7 @@ public final class BankGateway {
     }
 
     public List<Answer> send(List<Order> orders, Duration wait) throws InterruptedException {
-        return send(Body.ofTransfers(orders), null, wait);
+        return send(Body.ofTransfers(orders.size(), orders::get), null, wait);
     }
 
     /// Returns an answer for each element, once all are certified or `wait` has passed.

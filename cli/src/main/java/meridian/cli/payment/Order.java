@@ -1,20 +1,29 @@
 package meridian.cli.payment;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /// A transfer to send, spelled as the gateway's API takes it.
-@JsonInclude(JsonInclude.Include.NON_NULL)
 public record Order(
         UUID id,
         String from,
         String to,
         String amount,
-        @JsonProperty("deadline_ms") @Nullable Long deadlineMs,
+        @Nullable Long deadlineMs,
         @Nullable String reference) {
     public Order(UUID id, String from, String to, String amount) {
         this(id, from, to, amount, null, null);
+    }
+
+    void writeTo(JsonGenerator json) {
+        json.writeStartObject();
+        json.writeStringProperty("id", id.toString());
+        json.writeStringProperty("from", from);
+        json.writeStringProperty("to", to);
+        json.writeStringProperty("amount", amount);
+        if (deadlineMs != null) json.writeNumberProperty("deadline_ms", deadlineMs);
+        if (reference != null) json.writeStringProperty("reference", reference);
+        json.writeEndObject();
     }
 }

@@ -1,22 +1,26 @@
 package meridian.cli.payment;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import meridian.cli.Causes;
+import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterHttp;
-import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.client.Status;
 import org.jspecify.annotations.Nullable;
@@ -28,69 +32,85 @@ final class Submission {
 
     private static final Duration WAIT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final long LOOK_AGAIN_MS = 50;
 
     /// Not `refused`: an earlier run of the same file may have sent it.
-    static final Answer NOT_SENT = Answer.uncertified(Status.PENDING, "not_sent");
+    private static final Answer NOT_SENT = Answer.uncertified(Status.PENDING, "not_sent");
 
     private static final Answer UNANSWERED = Answer.uncertified(Status.PENDING, "gateway_unreachable");
 
-    private final List<Line> lines;
+    private final Transfers transfers;
     private final Duration patience;
-    private final Answer[] answers;
+    private final ObjIntConsumer<Answer> finished;
     private final AtomicLong answered = new AtomicLong();
 
-    /// A bank's transfers are given up once `patience` has passed without progress.
-    Submission(List<Line> lines, Duration patience) {
-        this.lines = lines;
+    /// Only of the rows that were sent and are not yet finished.
+    private final AtomicReferenceArray<@Nullable Answer> answers;
+
+    private int finishedRows;
+
+    /// @param patience a bank's transfers are given up once this has passed without progress
+    /// @param finished gets every row with its last answer, in the file's order and on the caller's thread
+    Submission(Transfers transfers, Duration patience, ObjIntConsumer<Answer> finished) {
+        this.transfers = transfers;
         this.patience = patience;
-        answers = new Answer[lines.size()];
+        this.finished = finished;
+        answers = new AtomicReferenceArray<>(transfers.size());
     }
 
-    /// An answer for each line, with nothing sent.
-    List<Answer> rehearse() {
-        return prefill();
+    /// Finishes every row with nothing sent.
+    void rehearse() {
+        finishWhile(_ -> true);
     }
 
-    /// An answer for each line, whatever fails along the way.
-    List<Answer> run(Function<String, BankGateway> gateways) throws InterruptedException {
-        List<Answer> result = prefill();
+    /// Finishes every row, whatever fails along the way, and the early ones while the later ones are being sent.
+    void run(Function<String, BankGateway> gateways) throws InterruptedException {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Map<String, List<Integer>> byBank = linesByBank();
+            Map<String, IntStream.Builder> byBank = rowsByBank();
             int inFlight = MAX_IN_FLIGHT / Math.max(1, byBank.size());
-            byBank.forEach((bank, numbers) -> threads.execute(() -> {
+            byBank.forEach((bank, rows) -> threads.execute(() -> {
                 try {
-                    new OfBank(gateways.apply(bank)).sendAll(numbers, inFlight);
+                    new OfBank(gateways.apply(bank)).sendAll(rows.build().toArray(), inFlight);
                 } catch (RuntimeException e) {
                     Terminal.note(bank + ": " + Causes.describe(e));
                 }
             }));
             threads.shutdown();
-            while (!threads.awaitTermination(2, TimeUnit.SECONDS)) {
-                Terminal.note(answered.get() + " of " + lines.size() + " transfers are answered");
+            var progress = new Progress();
+            while (!threads.awaitTermination(LOOK_AGAIN_MS, TimeUnit.MILLISECONDS)) {
+                finishWhile(answer -> !answer.status().isOpen());
+                progress.report(() -> answered.get() + " of " + transfers.size() + " transfers are answered");
             }
         }
-        return result;
+        finishWhile(_ -> true);
     }
 
-    private List<Answer> prefill() {
-        Arrays.setAll(answers, i -> {
-            String whyInvalid = lines.get(i).whyInvalid();
-            return whyInvalid == null ? NOT_SENT : Answer.uncertified(Status.INVALID, whyInvalid);
-        });
-        return Arrays.asList(answers);
+    private void finishWhile(Predicate<Answer> isLast) {
+        for (; finishedRows < transfers.size(); finishedRows++) {
+            Answer answer = latestAnswer(finishedRows);
+            if (!isLast.test(answer)) return;
+            answers.setRelease(finishedRows, null);
+            finished.accept(answer, finishedRows);
+        }
     }
 
-    private Map<String, List<Integer>> linesByBank() {
-        var byBank = new LinkedHashMap<String, List<Integer>>();
-        for (int i = 0; i < lines.size(); i++) {
-            if (lines.get(i).whyInvalid() != null) continue;
-            String bank = Spellings.bankOf(lines.get(i).order().from());
-            byBank.computeIfAbsent(bank, _ -> new ArrayList<>()).add(i);
+    private Answer latestAnswer(int row) {
+        String whyInvalid = transfers.whyInvalid(row);
+        if (whyInvalid != null) return Answer.uncertified(Status.INVALID, whyInvalid);
+        return Objects.requireNonNullElse(answers.get(row), NOT_SENT);
+    }
+
+    private Map<String, IntStream.Builder> rowsByBank() {
+        var byBank = new LinkedHashMap<String, IntStream.Builder>();
+        for (int row = 0; row < transfers.size(); row++) {
+            if (transfers.whyInvalid(row) != null) continue;
+            byBank.computeIfAbsent(transfers.payingBank(row), _ -> IntStream.builder())
+                    .add(row);
         }
         return byBank;
     }
 
-    private record Chunk(int number, List<Integer> lines) {}
+    private record Chunk(int number, int[] rows) {}
 
     /// Several chunks are under way at once, and each is sent until none of it is open. The gateway lets none overtake
     /// another.
@@ -105,10 +125,10 @@ final class Submission {
             this.gateway = gateway;
         }
 
-        void sendAll(List<Integer> numbers, int inFlight) {
+        void sendAll(int[] rows, int inFlight) {
             int chunkSize = Math.min(BankGateway.MAX_PER_REQUEST, inFlight);
-            numbers.stream()
-                    .gather(Gatherers.windowFixed(chunkSize))
+            IntStream.iterate(0, first -> first < rows.length, first -> first + chunkSize)
+                    .mapToObj(first -> Arrays.copyOfRange(rows, first, Math.min(first + chunkSize, rows.length)))
                     .map(chunk -> new Chunk(series.next(), chunk))
                     .gather(Gatherers.mapConcurrent(
                             Math.min(inFlight / chunkSize, Series.MOST_UNDER_WAY), this::settle))
@@ -118,11 +138,11 @@ final class Submission {
 
         /// Returns how many of its transfers have a final answer.
         private int settle(Chunk chunk) {
-            List<Integer> open = chunk.lines;
+            int[] open = chunk.rows;
             try {
                 while (!isGivenUp) {
                     open = attempt(chunk.number, open);
-                    if (open.isEmpty()) break;
+                    if (open.length == 0) break;
                     if (System.nanoTime() - progressNanos > patience.toNanos()) isGivenUp = true;
                     else Thread.sleep(PAUSE);
                 }
@@ -132,24 +152,26 @@ final class Submission {
                 failure = e;
                 isGivenUp = true;
             }
-            if (open.isEmpty()) series.settle(chunk.number);
-            return chunk.lines.size() - open.size();
+            if (open.length == 0) series.settle(chunk.number);
+            return chunk.rows.length - open.length;
         }
 
-        /// Returns the lines that are still open.
-        private List<Integer> attempt(int number, List<Integer> open) throws InterruptedException {
-            var body = BankGateway.Body.ofTransfers(
-                    open.stream().map(i -> lines.get(i).order()).toList());
+        /// Returns the rows that are still open.
+        private int[] attempt(int number, int[] open) throws InterruptedException {
+            var body = BankGateway.Body.ofTransfers(open.length, i -> transfers.order(open[i]));
             List<Answer> got;
             try {
                 got = gateway.send(body, series.turnOf(number), WAIT);
             } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
-                got = Collections.nCopies(open.size(), UNANSWERED);
+                got = Collections.nCopies(open.length, UNANSWERED);
             }
-            for (int i = 0; i < open.size(); i++) answers[open.get(i)] = got.get(i);
-            List<Integer> left =
-                    open.stream().filter(i -> answers[i].status().isOpen()).toList();
-            if (left.size() < open.size()) progressNanos = System.nanoTime();
+            IntStream.Builder stillOpen = IntStream.builder();
+            for (int i = 0; i < open.length; i++) {
+                answers.setRelease(open[i], got.get(i));
+                if (got.get(i).status().isOpen()) stillOpen.add(open[i]);
+            }
+            int[] left = stillOpen.build().toArray();
+            if (left.length < open.length) progressNanos = System.nanoTime();
             return left;
         }
     }

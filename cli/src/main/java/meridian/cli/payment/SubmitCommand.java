@@ -1,16 +1,10 @@
 package meridian.cli.payment;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.joining;
-
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.ArrayList;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -63,48 +57,31 @@ public final class SubmitCommand implements Subcommand {
         Cluster cluster = dir.open();
         Roster roster = OwnNodes.bestKnownRoster(cluster);
         TransferXml xml = TransferXml.isXml(file) ? TransferXml.read(file, cluster, roster) : null;
-        List<Line> lines = xml != null ? xml.lines() : TransferCsv.read(file, Spellings.of(cluster.genesis(), roster));
+        Transfers transfers =
+                xml != null ? xml.transfers() : TransferCsv.read(file, Spellings.of(cluster.genesis(), roster));
         if (reportFile != null) {
             if (xml == null || dryRun) throw new CommandFailure("--report needs a pacs.008 file, and no --dry-run");
             OutputFiles.requireWritable(reportFile);
         }
-        var submission = new Submission(lines, Duration.ofSeconds(timeoutSeconds));
-        List<Answer> answers = dryRun ? submission.rehearse() : send(submission, cluster);
-        print(lines, answers);
-        if (xml != null && reportFile != null) xml.writeReport(reportFile, answers);
-        if (dryRun || answers.stream().allMatch(answer -> answer.status().isCertified())) {
-            Terminal.note(summary(answers) + (dryRun ? "; nothing was sent" : ""));
+        var table = new TransferTable(transfers, dryRun);
+        var reported = new ArrayList<Answer>();
+        var submission = new Submission(transfers, Duration.ofSeconds(timeoutSeconds), (answer, row) -> {
+            table.print(answer, row);
+            if (reportFile != null) reported.add(answer);
+        });
+        if (dryRun) submission.rehearse();
+        else send(submission, cluster);
+        if (xml != null && reportFile != null) xml.writeReport(reportFile, reported);
+        if (dryRun || table.isAllCertified()) {
+            Terminal.note(table.summary() + (dryRun ? "; nothing was sent" : ""));
             return 0;
         }
-        boolean isOpen = answers.stream().anyMatch(answer -> answer.status().isOpen());
-        throw new CommandFailure(summary(answers) + (isOpen ? "; submit the file again to finish it" : ""));
+        throw new CommandFailure(table.summary() + (table.isAnyOpen() ? "; submit the file again to finish it" : ""));
     }
 
-    private static List<Answer> send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
+    private static void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            return submission.run(bank -> new BankGateway(cluster, http, bank));
+            submission.run(bank -> new BankGateway(cluster, http, bank));
         }
-    }
-
-    private void print(List<Line> lines, List<Answer> answers) {
-        var table = new AnswerTable("id", "from", "to", "amount");
-        for (int i = 0; i < lines.size(); i++) {
-            Order order = lines.get(i).order();
-            Answer answer = answers.get(i);
-            if (isValid(answer)) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
-            else table.row(answer, order.id(), order.from(), order.to(), order.amount());
-        }
-    }
-
-    private boolean isValid(Answer answer) {
-        return dryRun && answer.equals(Submission.NOT_SENT);
-    }
-
-    private String summary(List<Answer> answers) {
-        if (answers.isEmpty()) return "The file has no transfers";
-        Function<Answer, String> kind = answer -> isValid(answer) ? AnswerTable.VALID : answer.describe();
-        return answers.stream().collect(groupingBy(kind, TreeMap::new, counting())).entrySet().stream()
-                .map(group -> group.getValue() + " " + group.getKey())
-                .collect(joining(", "));
     }
 }

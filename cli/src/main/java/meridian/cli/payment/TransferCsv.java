@@ -2,11 +2,12 @@ package meridian.cli.payment;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.csv.CsvInput;
-import org.jspecify.annotations.Nullable;
+import meridian.protocol.operation.AccountId;
 
 /// Reads the CSV that `submit` takes. It reads the whole file first, so that a malformed one pays nothing.
 final class TransferCsv {
@@ -14,22 +15,28 @@ final class TransferCsv {
 
     private TransferCsv() {}
 
-    static List<Line> read(Path file, Spellings spellings) throws IOException {
-        var lines = new ArrayList<Line>();
-        CsvInput.read(file, COLUMNS, row -> {
-            var order = new Order(
-                    row.get("id", Spellings::id),
-                    row.get("from", spellings::accountText),
-                    row.get("to", spellings::accountText),
-                    spellings.format(row.get("amount", spellings::amount)));
-            lines.add(new Line(order, whyInvalid(order, row.text("currency"), spellings)));
-        });
-        return lines;
+    static Transfers read(Path file, Spellings spellings) throws IOException {
+        var transfers = new Transfers(spellings);
+        CsvInput.read(file, COLUMNS, row -> add(row, spellings, transfers));
+        return transfers;
     }
 
-    private static @Nullable String whyInvalid(Order order, String currency, Spellings spellings) {
-        if (!spellings.isOurCurrency(currency)) return "wrong_currency";
-        if (spellings.bankIndex(Spellings.bankOf(order.from())) < 0) return "unknown_payer_bank";
-        return spellings.bankIndex(Spellings.bankOf(order.to())) < 0 ? "unknown_payee_bank" : null;
+    private static void add(CsvInput.Row row, Spellings spellings, Transfers transfers) {
+        UUID id = row.get("id", Spellings::id);
+        Optional<AccountId> from = row.get("from", spellings::knownAccount);
+        Optional<AccountId> to = row.get("to", spellings::knownAccount);
+        long amount = row.get("amount", spellings::amount);
+        boolean isOurCurrency = spellings.isOurCurrency(row.text("currency"));
+        if (isOurCurrency && from.isPresent() && to.isPresent()) {
+            transfers.add(id, from.get(), to.get(), amount);
+            return;
+        }
+        var asWritten = new Order(
+                id,
+                row.get("from", spellings::accountText),
+                row.get("to", spellings::accountText),
+                spellings.format(amount));
+        String unknownBank = from.isEmpty() ? "unknown_payer_bank" : "unknown_payee_bank";
+        transfers.addInvalid(asWritten, isOurCurrency ? unknownBank : "wrong_currency");
     }
 }

@@ -22,8 +22,10 @@ class TransferCsvFuzzTest {
                 "Amount\tID\tFrom\tTo\r\n12,5\t" + id + "\tB01-1\tB09-2\r\n");
 
         Fuzzer.text(samples, MalformedException.class, input -> {
-            for (Line line : TransferCsv.read(Files.write(folder.resolve("pay.csv"), input), spellings)) {
-                assertDoesNotThrow(() -> Amount.parse(line.order().amount(), 2));
+            Transfers transfers = TransferCsv.read(Files.write(folder.resolve("pay.csv"), input), spellings);
+            for (int row = 0; row < transfers.size(); row++) {
+                String amount = transfers.order(row).amount();
+                assertDoesNotThrow(() -> Amount.parse(amount, 2));
             }
         });
     }

@@ -4,6 +4,7 @@ import static meridian.testkit.live.LiveCluster.eventually;
 import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,10 +12,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import meridian.cli.payment.BankGateway;
 import meridian.cli.payment.ReceiptFormat;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -125,6 +128,40 @@ class PaymentsTest {
         assertTrue(first.contains("1250.00,applied,,") && first.contains("declined,insufficient_funds,"), first);
         assertEquals(first, cluster.run("submit", file).succeeded());
         assertEquals("98750.00", cluster.balance("B01-3"));
+    }
+
+    /// Each row spends all that the one before brought, so any that overtook another would be declined.
+    @Test
+    void aLongFileIsAppliedAndPrintedInItsOrderWithInvalidRowsInPlace(@TempDir Path dir) throws Exception {
+        var rows = new ArrayList<>(List.of("id,from,to,amount"));
+        var expected = new ArrayList<String>();
+        for (int i = 0; i < 3 * BankGateway.MAX_PER_REQUEST; i++) {
+            for (String bank : List.of("B04", "B05")) {
+                rows.add("%s,%s-%d,%2$s-%d,%s".formatted(UUID.randomUUID(), bank, 1 + i % 2, 2 - i % 2, spent(i)));
+                expected.add(rows.getLast() + ",applied,");
+            }
+            if (i % 1000 != 0) continue;
+            rows.add(UUID.randomUUID() + ",B04-1,NOBANK-" + AccountId.MAX_NUMBER + ",0.01");
+            expected.add(rows.getLast() + ",invalid,unknown_payee_bank");
+        }
+        Path file = Files.write(dir.resolve("long.csv"), rows);
+
+        Launcher.Result first = cluster.run("submit", file);
+
+        first.failedWith("49152 applied, 25 invalid (unknown_payee_bank)");
+        assertIterableEquals(
+                expected,
+                first.out()
+                        .lines()
+                        .skip(1)
+                        .map(row -> row.replaceFirst(",[0-9]*,[0-9]*$", ""))
+                        .toList());
+        assertEquals(first.out(), cluster.run("submit", file).out());
+        assertEquals("200000.00", cluster.balance("B05-1"));
+    }
+
+    private static String spent(int row) {
+        return row == 0 ? OPENING : "200000.00";
     }
 
     @Test

@@ -1,0 +1,47 @@
+package meridian.cli.payment;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Map;
+import java.util.TreeMap;
+import meridian.client.Answer;
+
+/// Prints the rows of `submit`, and counts their answers.
+final class TransferTable {
+    private final AnswerTable table = new AnswerTable("id", "from", "to", "amount");
+    private final Map<String, Integer> counts = new TreeMap<>();
+    private final Transfers transfers;
+    private final boolean isDryRun;
+    private boolean isAllCertified = true;
+    private boolean isAnyOpen;
+
+    TransferTable(Transfers transfers, boolean isDryRun) {
+        this.transfers = transfers;
+        this.isDryRun = isDryRun;
+    }
+
+    void print(Answer answer, int row) {
+        Order order = transfers.order(row);
+        boolean isValid = isDryRun && answer.status().isOpen();
+        if (isValid) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
+        else table.row(answer, order.id(), order.from(), order.to(), order.amount());
+        counts.merge(isValid ? AnswerTable.VALID : answer.describe(), 1, Integer::sum);
+        isAllCertified &= answer.status().isCertified();
+        isAnyOpen |= answer.status().isOpen();
+    }
+
+    boolean isAllCertified() {
+        return isAllCertified;
+    }
+
+    boolean isAnyOpen() {
+        return isAnyOpen;
+    }
+
+    String summary() {
+        if (counts.isEmpty()) return "The file has no transfers";
+        return counts.entrySet().stream()
+                .map(count -> count.getValue() + " " + count.getKey())
+                .collect(joining(", "));
+    }
+}
