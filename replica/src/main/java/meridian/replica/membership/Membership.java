@@ -198,12 +198,9 @@ public final class Membership implements Part {
         if (wanted.isEmpty()) return;
         var complaints = steady.stream()
                 .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))
-                .distinct()
                 .toList();
-        var standbys = wanted.stream()
-                .map(move -> new Peer.Node(move.joining()))
-                .distinct()
-                .toList();
+        var standbys =
+                wanted.stream().map(move -> new Peer.Node(move.joining())).toList();
         attest(now, complaints, steady.isEmpty() ? standbys : membersAndCandidates(now.roster()));
         offerSwap(now, steady);
     }

@@ -119,17 +119,9 @@ final class SeatRules {
         require(ready.size() >= roster.committee().quorum(), "fewer than 2f+1 of the new committee are ready");
     }
 
-    /// The reason is the one that the 2f+1st most severe complaint gives, so liars cannot make slowness urgent.
     private static Complaint upheldComplaint(Draft draft, Act.Swap swap) {
         Committee committee = draft.roster.committee();
-        Complaint.Reason reason = swap.attestations().stream()
-                .map(Attestation.Signed::statement)
-                .filter(attestation -> draft.roster.isSeated(attestation.node()))
-                .flatMap(attestation -> attestation.complaintAbout(swap.leaving()).stream())
-                .sorted()
-                .skip(committee.quorum() - 1)
-                .findFirst()
-                .orElseThrow(() -> new MalformedException("fewer than 2f+1 members complain of " + swap.leaving()));
+        Complaint.Reason reason = upheldReason(draft.roster, swap);
         Parameters parameters = draft.roster.parameters();
         long swapTicks = parameters.get(Parameter.SILENCE_MILLIS) / 2;
         switch (reason) {
@@ -143,9 +135,25 @@ final class SeatRules {
         return new Complaint(swap.leaving(), reason);
     }
 
+    /// A fault needs 2f+1 complaints of faults. Its reason is the middle one of the 2f+1 most severe, which lies
+    /// between
+    /// two honest ones, so liars can make neither slowness urgent nor a crash slow.
+    private static Complaint.Reason upheldReason(Roster roster, Act.Swap swap) {
+        Committee committee = roster.committee();
+        List<Complaint.Reason> reasons = swap.attestations().stream()
+                .map(Attestation.Signed::statement)
+                .filter(attestation -> roster.isSeated(attestation.node()))
+                .flatMap(attestation -> attestation.complaintAbout(swap.leaving()).stream())
+                .sorted()
+                .limit(committee.quorum())
+                .toList();
+        require(reasons.size() == committee.quorum(), "fewer than 2f+1 members complain of " + swap.leaving());
+        return reasons.getLast() == Complaint.Reason.CROWDED ? reasons.getLast() : reasons.get(committee.faults());
+    }
+
     /// A complaint names no standby, so a lying leader could otherwise use it to seat any.
     private static void requireRelief(Draft draft, Move move) {
-        require(Crowding.isEasedBy(move, draft.roster), "the seats would be no better spread");
+        require(new Seating(draft.roster).isEasedBy(move), "the seats would be no better spread");
         require(!draft.lostSeats().isOnProbation(move.joining()), move.joining() + " lost a seat too recently");
     }
 }

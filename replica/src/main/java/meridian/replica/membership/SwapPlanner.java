@@ -1,17 +1,19 @@
 package meridian.replica.membership;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Moment;
-import meridian.protocol.committee.Member;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameter;
@@ -54,8 +56,8 @@ final class SwapPlanner {
     static List<Move> replacements(List<String> leaving, List<String> standbys, MembershipState state, Moment now) {
         LostSeats lost = state.lostSeats(now);
         var best = Comparator.<Move, Boolean>comparing(move -> lost.isOnProbation(move.joining()))
-                .thenComparing(move -> Crowding.after(move, state.roster()))
-                .thenComparing(move -> lost.lastHeightOf(move.joining()));
+                .thenComparing(new Seating(state.roster())::after)
+                .thenComparingLong(move -> lost.lastHeightOf(move.joining()));
         return leaving.stream()
                 .flatMap(member -> standbys.stream().map(standby -> new Move(member, standby)).min(best).stream())
                 .toList();
@@ -63,7 +65,7 @@ final class SwapPlanner {
 
     /// The moves that would spread the seats better, whether or not their standbys are ready.
     static List<Move> reliefs(MembershipState state, Moment now) {
-        List<Move> moves = Crowding.movesThatEase(state.roster());
+        List<Move> moves = new Seating(state.roster()).reliefs();
         if (moves.isEmpty()) return moves;
         LostSeats lost = state.lostSeats(now);
         return moves.stream()
@@ -71,32 +73,36 @@ final class SwapPlanner {
                 .toList();
     }
 
-    /// The moves whose standby has been wanted and ready at every call for as long as a member may be silent. A seat
-    /// that works is not given to a node that has only just come back.
+    /// For each member, the first move whose standby has been wanted and ready at every call for as long as a member
+    /// may be silent. A seat that works is not given to a node that has only just come back.
     List<Move> steady(List<Move> wanted, Roster roster, Moment now) {
         List<String> ready = wanted.stream()
                 .map(Move::joining)
-                .distinct()
                 .filter(standby -> validAttestationOf(standby, roster, now).isPresent())
                 .toList();
-        readySince.keySet().retainAll(ready);
+        readySince.keySet().retainAll(Set.copyOf(ready));
         ready.forEach(standby -> readySince.putIfAbsent(standby, now.ticks()));
         long since = now.ticks() - roster.parameters().get(Parameter.SILENCE_MILLIS);
-        return wanted.stream()
-                .filter(move -> readySince.getOrDefault(move.joining(), Long.MAX_VALUE) <= since)
-                .toList();
+        var byMember = new LinkedHashMap<String, Move>();
+        for (Move move : wanted) {
+            if (readySince.getOrDefault(move.joining(), Long.MAX_VALUE) <= since)
+                byMember.putIfAbsent(move.leaving(), move);
+        }
+        return List.copyOf(byMember.values());
     }
 
     /// The first of these moves that the rules would now allow.
     Optional<Act.Swap> plan(List<Move> moves, MembershipState state, Moment now) {
         Roster roster = state.roster();
-        var attestations = Stream.concat(
-                        roster.committee().members().stream().map(Member::name),
-                        moves.stream().map(Move::joining).distinct())
-                .flatMap(name -> validAttestationOf(name, roster, now).stream())
+        var ofMembers = roster.committee().members().stream()
+                .flatMap(member -> validAttestationOf(member.name(), roster, now).stream())
+                .sorted(Comparator.comparingInt(signed -> signed.encoded().length))
                 .toList();
         return moves.stream()
-                .map(move -> new Act.Swap(move.leaving(), move.joining(), ofCommitteeAfter(move, attestations, roster)))
+                .flatMap(move ->
+                        validAttestationOf(move.joining(), roster, now)
+                                .map(ready -> swapFor(move, ready, ofMembers))
+                                .stream())
                 .filter(swap -> state.refusalOf(swap.toBytes(), now).isEmpty())
                 .findFirst();
     }
@@ -107,12 +113,16 @@ final class SwapPlanner {
                         signed.statement().isCurrent(roster, now, READY_TICKS) && signed.holds(roster, now, domain));
     }
 
-    private static List<Attestation.Signed> ofCommitteeAfter(Move move, List<Attestation.Signed> all, Roster roster) {
-        return all.stream()
-                .filter(signed -> {
-                    String node = signed.statement().node();
-                    return roster.isSeated(node) ? !node.equals(move.leaving()) : node.equals(move.joining());
-                })
-                .toList();
+    /// Liars can pad their attestations, so the longest are left out until the swap fits in a block.
+    private static Act.Swap swapFor(Move move, Attestation.Signed ready, List<Attestation.Signed> shortestFirst) {
+        var attestations = new ArrayList<>(List.of(ready));
+        shortestFirst.stream()
+                .filter(signed -> !signed.statement().node().equals(move.leaving()))
+                .forEach(attestations::add);
+        while (true) {
+            var swap = new Act.Swap(move.leaving(), move.joining(), List.copyOf(attestations));
+            if (swap.toBytes().size() <= Limits.ACT_BYTES) return swap;
+            attestations.removeLast();
+        }
     }
 }

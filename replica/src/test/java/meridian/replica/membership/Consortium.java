@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
@@ -34,6 +35,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.OpeningState;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
@@ -56,10 +58,14 @@ final class Consortium {
     Moment now = new Moment(0, 1_000_000);
 
     Consortium(long seed) {
+        this(seed, 14, i -> List.of(plan("node-" + i, i <= 7 ? Role.CORE : Role.STANDBY, Location.UNKNOWN)));
+    }
+
+    /// Any other number of banks, each with the nodes that are given for its number.
+    Consortium(long seed, int bankCount, IntFunction<List<BankSecrets.NodePlan>> nodes) {
         random = new SplittableRandom(seed);
-        var founders = IntStream.rangeClosed(1, 14)
-                .mapToObj(i -> newBank(bank(i), i <= 7 ? Role.CORE : Role.STANDBY, "node-" + i)
-                        .description())
+        var founders = IntStream.rangeClosed(1, bankCount)
+                .mapToObj(i -> newBank(bank(i), nodes.apply(i)).description())
                 .toList();
         genesis = Genesis.found("EUR", 2, new OpeningState(0, 0, Hash.ZERO), Parameters.defaults(), founders, SCHEME);
         domain = genesis.domain(SCHEME);
@@ -70,10 +76,17 @@ final class Consortium {
         return "B%02d".formatted(number);
     }
 
+    static BankSecrets.NodePlan plan(String node, Role role, Location location) {
+        return new BankSecrets.NodePlan(node, role, new Address("localhost", 1), location);
+    }
+
     BankSecrets newBank(String name, Role role, String... nodes) {
-        var plans = Stream.of(nodes)
-                .map(node -> new BankSecrets.NodePlan(node, role, new Address("localhost", 1)))
-                .toList();
+        return newBank(
+                name,
+                Stream.of(nodes).map(node -> plan(node, role, Location.UNKNOWN)).toList());
+    }
+
+    private BankSecrets newBank(String name, List<BankSecrets.NodePlan> plans) {
         var secrets = BankSecrets.create(
                 name,
                 null,

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Complaint;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Location;
 import meridian.protocol.wire.MalformedException;
@@ -65,6 +67,46 @@ class CrowdingTest {
     }
 
     @Test
+    void aLiarCannotLengthenTheProbationOfAMemberThatCrashedByCallingItSlow() {
+        var attestations = new ArrayList<>(ledger.swap("node-1", "node-10").attestations());
+        attestations.set(0, ledger.attest("node-2", new Complaint("node-1", SLOW)));
+        assertReturnsAfter(new Act.Swap("node-1", "node-10", attestations), 20);
+    }
+
+    @Test
+    void liarsCannotTurnComplaintsOfCrowdingIntoOnesThatNeedNoRelief() {
+        var attestations = new ArrayList<>(crowded("node-1", "node-8").attestations());
+        for (int i = 0; i < 4; i++)
+            attestations.set(i, ledger.attest("node-" + (i + 2), new Complaint("node-1", SLOW)));
+        ledger.assertRefused("no better spread", new Act.Swap("node-1", "node-8", attestations));
+    }
+
+    /// A lying leader can use any complaint, so honest members name no more members than they must.
+    @Test
+    void theNewcomerThatCrowdedASiteIsTheOnlyOneAskedToLeave() {
+        ledger.enact(ledger.swap("node-1", "node-10"));
+        assertEquals(
+                List.of("node-10"),
+                reliefs().stream().map(Move::leaving).distinct().toList());
+    }
+
+    @Test
+    void aBankThatAloneNamesASiteTakesNoSeat() {
+        var unlocated = new Consortium(1);
+        unlocated.enact(unlocated.approved(new Change.LocateNode("node-8", new Location("anywhere")), 10));
+        assertEquals(List.of(), SwapPlanner.reliefs(unlocated.state, unlocated.now));
+        unlocated.assertRefused("no better spread", unlocated.swap("node-7", "node-8", 5, CROWDED));
+    }
+
+    @Test
+    void aLyingLeaderCannotSpreadTheSeatsToAStandbyThatMayBeAnywhere() {
+        var partly = new Consortium(1);
+        for (int i = 1; i <= 7; i++)
+            partly.enact(partly.approved(new Change.LocateNode("node-" + i, new Location("a")), 10));
+        partly.assertRefused("no better spread", partly.swap("node-7", "node-8", 5, CROWDED));
+    }
+
+    @Test
     void aBankCannotEndEpochsAtWillByRestingAndReturning() {
         ledger.enact(ledger.alone("B01", new Change.RestNode("node-1", true)));
         ledger.enact(ledger.swap("node-1", "node-10"));
@@ -98,11 +140,13 @@ class CrowdingTest {
     }
 
     private void assertReturnsAfter(Act.Swap loss, int seconds) {
+        String loser = loss.leaving();
+        String standIn = loss.joining();
         ledger.enact(loss);
         ledger.pass(Duration.ofSeconds(seconds - 1));
-        ledger.assertRefused("too recently", crowded(loss.joining(), loss.leaving()));
+        ledger.assertRefused("too recently", crowded(standIn, loser));
         ledger.pass(Duration.ofSeconds(1));
-        ledger.enact(crowded(loss.joining(), loss.leaving()));
+        ledger.enact(crowded(standIn, loser));
     }
 
     private Act.Swap crowded(String leaving, String joining) {

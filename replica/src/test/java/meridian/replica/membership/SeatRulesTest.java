@@ -104,6 +104,16 @@ class SeatRulesTest {
     }
 
     @Test
+    void liarsCannotMakeSlownessUrgent() {
+        ledger.enact(ledger.swap("node-1", "node-8", 5, SLOW));
+        var attestations =
+                new ArrayList<>(ledger.swap("node-2", "node-9", 5, SLOW).attestations());
+        for (int i = 0; i < 2; i++)
+            attestations.set(i, ledger.attest("node-" + (i + 3), new Complaint("node-2", SILENT)));
+        ledger.assertRefused("too many swaps for slowness", new Act.Swap("node-2", "node-9", attestations));
+    }
+
+    @Test
     void onlyANodeItselfReplacesItsVotingKey() {
         var fresh = ProvenKey.of(ledger.newKey(), "node-1", ledger.domain);
         ledger.assertRefused("not signed by node-1", ledger.newVotingKey("node-1", fresh, ledger.identity("node-2")));

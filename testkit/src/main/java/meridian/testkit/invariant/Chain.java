@@ -157,6 +157,7 @@ public final class Chain {
                 apply(batch, block, expected).forEach(operation -> named.addAll(accountsOf(operation)));
         }
         model.endBlock(block.header().timeMillis()).forEach(expired -> named.add(expired.from()));
+        Roster before = roster();
         ExecutedBlock executed = ledger.execute(block);
         commits.add(executed.commit());
         blocks.add(block);
@@ -164,13 +165,16 @@ public final class Chain {
         List<Outcome> actual = outcomesOf(executed);
         RIGHT_RESULTS.require(actual.equals(expected), () -> block + " gave " + actual + ", not " + expected);
         compareState(named);
-        if (!block.header().acts().isEmpty()) noteActs();
+        if (!block.header().acts().isEmpty()) noteActs(before);
     }
 
-    private void noteActs() {
-        membership().enactments().stream()
+    private void noteActs(Roster before) {
+        List<Enactment.Deed> done = membership().enactments().stream()
                 .filter(enactment -> enactment.at().height() == height())
-                .forEach(enactment -> deeds.add(enactment.deed()));
+                .map(Enactment::deed)
+                .toList();
+        deeds.addAll(done);
+        Swaps.check(before, done);
         model.suspend(roster().banks().stream()
                 .filter(Bank::suspended)
                 .map(Bank::index)

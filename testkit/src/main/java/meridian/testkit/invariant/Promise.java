@@ -15,6 +15,8 @@ public enum Promise {
     DURABLE_BEFORE_SIGNED,
     /// A node is fenced only if its disk was lost, damaged, copied or rolled back.
     NO_NEEDLESS_FENCE,
+    /// A member at no fault loses its seat only if that spreads the seats better.
+    NO_NEEDLESS_SWAP,
     /// Every outcome and balance is what a separately written model computes.
     RIGHT_RESULTS,
     /// No balance is negative, and all of them add up to the supply.

@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.SwapTest.acts;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import meridian.protocol.message.MembershipMessage;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.replica.membership.Crowding;
@@ -72,6 +74,22 @@ class SpreadTest {
     @Test
     void noSeatMovesToAStandbyThatKeepsFallingBehind() {
         assertNoSeatMovesUntilPausesEnd(crowdByLosingMachineOne(), ofSeconds(3), ofMillis(100));
+    }
+
+    @Test
+    void aStandbyThatAnswersOnlySomeMembersDoesNotHoldUpAnother() {
+        SimNode liar = crowdByLosingMachineOne();
+        List<SimNode> unanswered = consortium.members().subList(0, 3);
+        consortium
+                .network()
+                .drop(envelope -> envelope.isFrom(liar)
+                        && envelope.carries(MembershipMessage.class)
+                        && unanswered.stream().anyMatch(envelope::isTo));
+        consortium.runFor(ofSeconds(5));
+        assertFalse(isSpread());
+
+        consortium.node("core-1").start();
+        consortium.within(ofSeconds(5)).await("the seats are spread", this::isSpread);
     }
 
     @Test

@@ -22,9 +22,10 @@ final class Governance {
 
     static void change(Stage stage) {
         String node = stage.anyNode().identityName();
-        switch (stage.dice.nextInt(4)) {
+        switch (stage.dice.nextInt(5)) {
             case 0 -> propose(stage, new Change.SetParameter(Parameter.SILENCE_MILLIS, stage.dice.scale(500, 6000)));
             case 1 -> propose(stage, new Change.MoveNode(node, new Address(node, 1 + stage.dice.nextInt(9999))));
+            case 2 -> propose(stage, new Change.LocateNode(node, Setups.anyLocation(stage.dice)));
             default -> {
                 propose(stage, new Change.RestNode(node, true));
                 stage.later(() -> propose(stage, new Change.RestNode(node, false)));

@@ -52,7 +52,11 @@ final class Setups {
     /// Half of the consortiums say where their nodes are, and most of those begin crowded.
     private static Function<String, Location> locations(Dice dice) {
         if (dice.nextBoolean()) return _ -> Location.UNKNOWN;
-        return _ -> new Location("site-" + dice.nextInt(4) + "/machine-" + dice.nextInt(2));
+        return _ -> anyLocation(dice);
+    }
+
+    static Location anyLocation(Dice dice) {
+        return new Location("site-" + dice.nextInt(4) + "/machine-" + dice.nextInt(2));
     }
 
     private static OrderingSettings ordering(Dice dice) {
