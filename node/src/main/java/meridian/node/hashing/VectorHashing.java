@@ -18,42 +18,64 @@ public final class VectorHashing {
     private static final System.Logger LOG = System.getLogger(VectorHashing.class.getName());
     /// The compiler forgets a method that waits in its queue and has not run for 50 ms.
     private static final Duration MAX_PAUSE_WHILE_BEHIND = Duration.ofMillis(40);
-    private static final Duration PAUSE_FOR_EACH_LOSS = Duration.ofNanos(20_000);
-    private static final Duration PAUSE_WHILE_AHEAD = Duration.ofSeconds(10);
+    private static final Duration PAUSE_FOR_EACH_LOSS = Duration.ofNanos(4_000);
+    /// The longest that blocks are hashed slowly if the JVM throws the compiled code away.
+    private static final Duration PAUSE_WHILE_AHEAD = Duration.ofMillis(250);
     /// A few minutes' worth, which is enough for the compiler on a crowded host.
-    private static final int MAX_LOSSES_IN_A_ROW = 5_000;
+    private static final int MAX_LOSSES_IN_A_ROW = 12_000;
 
     private static final int MAX_MESSAGE_BYTES = 300;
     /// A processor may need tens of microseconds to wake its vector units.
     private static final long RACE_NANOS = 100_000;
 
-    private final BulkHasher lanes = new LaneHasher();
-    private final BulkHasher oneByOne = new BulkHasher.OneByOne();
+    /// Compiled vector code takes a tenth of this at most, and any other takes longer. Beating the digest is not
+    /// enough: that is slower still until it is compiled, which real work soon brings about.
+    private static final long COMPILED_NANOS = 20_000;
+
+    enum Result {
+        WON,
+        LOST,
+        WRONG
+    }
+
+    private final BulkHasher lanes;
+    private final BulkHasher oneByOne;
     private final ThreadLocal<BulkHasher> lanesOfThread = ThreadLocal.withInitial(LaneHasher::new);
     private final SplittableRandom random = new SplittableRandom();
     private final byte[] messages = new byte[Compression.LANES * MAX_MESSAGE_BYTES];
     private final byte[] expected = new byte[Compression.LANES * Hash.BYTES];
     private final byte[] actual = new byte[expected.length];
 
-    private VectorHashing() {}
+    VectorHashing(BulkHasher lanes, BulkHasher oneByOne) {
+        this.lanes = lanes;
+        this.oneByOne = oneByOne;
+    }
 
     /// Does nothing unless the processor has vectors of 512 bits, and the JVM was started with
     /// `--add-modules=jdk.incubator.vector`.
     public static void start() {
         if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) return;
         Thread.ofPlatform().name("hash-race").daemon().start(() -> {
-            if (Compression.isNative()) new VectorHashing().race();
+            if (Compression.isNative()) new VectorHashing(new LaneHasher(), new BulkHasher.OneByOne()).keepRacing();
             else LOG.log(INFO, "this processor has no vectors of 512 bits to hash trees on");
         });
     }
 
-    private void race() {
+    Result race() {
+        random.nextBytes(messages);
+        int length = random.nextInt(MAX_MESSAGE_BYTES);
+        long lanesNanos = bestNanos(lanes, length, actual);
+        long digestNanos = bestNanos(oneByOne, length, expected);
+        if (!Arrays.equals(actual, expected)) return Result.WRONG;
+        return lanesNanos < Math.min(digestNanos, COMPILED_NANOS) ? Result.WON : Result.LOST;
+    }
+
+    private void keepRacing() {
         boolean hasWon = false;
         for (int losses = 0; losses < MAX_LOSSES_IN_A_ROW; ) {
-            random.nextBytes(messages);
-            int length = random.nextInt(MAX_MESSAGE_BYTES);
-            boolean wins = bestNanos(lanes, length, actual) < bestNanos(oneByOne, length, expected);
-            if (!Arrays.equals(actual, expected)) {
+            Result result = race();
+            boolean wins = result == Result.WON;
+            if (result == Result.WRONG) {
                 Sha256.hashInBulkWith(null);
                 LOG.log(ERROR, "vector hashing gave a wrong hash, so it is switched off");
                 return;
