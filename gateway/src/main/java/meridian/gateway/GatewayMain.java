@@ -1,5 +1,6 @@
 package meridian.gateway;
 
+import java.util.concurrent.CompletableFuture;
 import meridian.client.ClientSettings;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.JsonLog;
@@ -14,9 +15,12 @@ public final class GatewayMain {
     public static void main(String[] arguments) throws InterruptedException {
         Launch.serve(arguments, launch -> {
             Rush.giveWay(Rush::ofGateway);
+            var opened = new CompletableFuture<Void>();
+            Rush.announceOpening(opened);
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
             JsonLog.install(settings.name());
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
+            var _ = process.opened().thenAccept(opened::complete);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
         });
     }

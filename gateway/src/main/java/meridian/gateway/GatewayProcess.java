@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ public final class GatewayProcess implements AutoCloseable {
     private final Resources resources = new Resources();
     private final Map<String, Tenant> tenants = new LinkedHashMap<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    private final List<CompletableFuture<Void>> openings = new ArrayList<>();
 
     private GatewayProcess() {}
 
@@ -114,6 +117,7 @@ public final class GatewayProcess implements AutoCloseable {
 
     private Tenant admit(HostedBank bank, HostedGateway hosted, DirectoryFile directory, Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
+        if (!bank.spare()) openings.add(hosted.opened());
         var tenant = new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, metrics);
         tenants.put(bank.bank(), tenant);
         return tenant;
@@ -147,6 +151,11 @@ public final class GatewayProcess implements AutoCloseable {
         Tenant tenant = tenants.get(bank);
         if (tenant == null) throw new IllegalArgumentException("this process does not host " + bank);
         return tenant.gateway();
+    }
+
+    /// Completes once each bank's gateway that is no spare has become its writer.
+    public CompletableFuture<Void> opened() {
+        return CompletableFuture.allOf(openings.toArray(CompletableFuture<?>[]::new));
     }
 
     /// Completes with the cause when a bank's gateway has stopped by itself.

@@ -49,7 +49,7 @@ public final class NodeMain {
             NodeProcess process = started.get();
             if (process == null) return wasSpare ? Rush.NEEDED_NEXT : Rush.NEEDED_FIRST;
             boolean isLate = Rush.isAtItsHeight() && process.isLateForTheQuorum();
-            return process.isSpare() || isLate ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST;
+            return process.isSpare() || isLate || process.isInTheGatewaysWay() ? Rush.NOT_NEEDED : Rush.NEEDED_FIRST;
         });
         if (!wasSpare || !Rush.isAtItsHeight()) ReadAhead.start(data);
     }

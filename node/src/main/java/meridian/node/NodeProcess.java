@@ -52,7 +52,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
-    private @Nullable Replica replica;
+    private volatile @Nullable Replica replica;
     private @Nullable Monitor monitor;
 
     private NodeProcess(NodeSettings settings, Genesis genesis) {
@@ -74,7 +74,8 @@ public final class NodeProcess implements AutoCloseable {
         Signer identity = KeyFile.read(settings.identityKey());
         var access = new Access(settings.http(), settings.tokenFile());
         resources.add(FolderLock.acquire(settings.data()));
-        FileDisk disk = FileDisk.at(settings.data());
+        // A disk knows no priorities, so giving way means not reading. To the replica that is only a slow disk.
+        FileDisk disk = FileDisk.at(settings.data(), () -> Rush.waitWhile(this::isInTheGatewaysWay));
         resources.add(disk.files()::closeAll);
         var label = new DataLabel(disk, settings.data(), genesis.hash());
 
@@ -125,6 +126,16 @@ public final class NodeProcess implements AutoCloseable {
         return follower.blocks().isOpen()
                 && !follower.status().isFollowing()
                 && requireNonNull(monitor).hearsAQuorum();
+    }
+
+    /// Whether it has no state yet, the ledger runs without it, and banks wait for this host's gateways. That takes a
+    /// fresh certificate, so no liar's word can hold it up.
+    boolean isInTheGatewaysWay() {
+        Replica replica = this.replica;
+        return replica != null
+                && !replica.follower().status().isFollowing()
+                && replica.catchup().seesLedgerRunning()
+                && Rush.areGatewaysOpening();
     }
 
     private ReplicaConfig config(Ports ports, Signer identity) {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,8 @@ final class ReadAhead {
     private static final System.Logger LOG = System.getLogger(ReadAhead.class.getName());
     private static final int READERS = 3;
     private static final int STEP_BYTES = 2 << 20;
+    /// A disk that takes this long for a step is not idle. Each small read of a starting JVM would wait as long.
+    private static final Duration BUSY_DISK = Duration.ofMillis(200);
 
     private ReadAhead() {}
 
@@ -42,7 +45,11 @@ final class ReadAhead {
     private static void read(Path file, AtomicLong next) {
         var buffer = ByteBuffer.allocateDirect(STEP_BYTES);
         try (var channel = FileChannel.open(file)) {
-            while (channel.read(buffer, next.getAndAdd(STEP_BYTES)) > 0) buffer.clear();
+            for (boolean goesOn = true; goesOn; buffer.clear()) {
+                long startNanos = System.nanoTime();
+                goesOn = channel.read(buffer, next.getAndAdd(STEP_BYTES)) > 0
+                        && System.nanoTime() - startNanos < BUSY_DISK.toNanos();
+            }
         } catch (IOException e) {
             LOG.log(System.Logger.Level.DEBUG, "cannot read ahead: " + e);
         }

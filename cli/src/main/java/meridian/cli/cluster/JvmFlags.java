@@ -51,8 +51,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         else if (kind == ProcessKind.GATEWAY) flags.addAll(shortPauses(usual * 2, usual * 2 + 2048));
         else flags.addAll(thrifty());
         // Vector hashing saves a tenth of a core, but compiling it adds over a second to a crowded restart.
-        if (joinsTheRush) flags.add("-Dmeridian.rush=true");
-        else if (kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
+        if (!joinsTheRush && kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
         if (joinsTheRush || (kind == ProcessKind.WATCHER && !isRoomy() && !isStarved())) flags.addAll(LATE_OPTIMISING);
         if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
         else if (!isRoomy()) {

@@ -16,6 +16,7 @@ import meridian.client.core.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.Rush;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -79,6 +80,7 @@ final class IdTable implements AutoCloseable {
             if (summary == null)
                 summary = new IndexSummary(ledger, bank, new SecureRandom().nextLong(), 0, Marker.START);
             var table = new IdTable(stored, resources.storing(), summary);
+            if (summary.ids() == 0) stored.beginMerging();
             table.renewFilterIfDue();
             return table;
         } catch (RocksDBException | MalformedException e) {
@@ -237,6 +239,7 @@ final class IdTable implements AutoCloseable {
         building = true;
         builder = Thread.ofPlatform().name("id-filter").daemon().start(() -> {
             try {
+                if (current == null && !awaitQuiet()) return;
                 var next = new IdFilter(summary.ids());
                 long found = stored.fill(next, () -> !closing);
                 if (!closing) adopt(next, stored.fillSince(found, next));
@@ -246,6 +249,14 @@ final class IdTable implements AutoCloseable {
                 damage = e;
             }
         });
+    }
+
+    /// The first filter and any merge that a crash cut short read in proportion to the bank's history, and only save
+    /// time later. So they wait while the host's processes are starting. Says whether the table is still open.
+    private boolean awaitQuiet() throws RocksDBException {
+        Rush.waitWhile(() -> !closing);
+        if (!closing) stored.beginMerging();
+        return !closing;
     }
 
     /// Completes a filter that has the first `found` ids, while writing waits.

@@ -64,6 +64,8 @@ public final class RocksResources implements AutoCloseable {
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
+            // See StoredIds.beginMerging.
+            .setDisableAutoCompactions(true)
             .setLevel0FileNumCompactionTrigger(16)
             .setLevel0SlowdownWritesTrigger(60)
             .setLevel0StopWritesTrigger(90)

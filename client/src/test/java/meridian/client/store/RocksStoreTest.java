@@ -24,6 +24,7 @@ import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -156,6 +157,26 @@ class RocksStoreTest {
                 damage(copy.resolve(data.relativize(victim)), percent);
                 assertCompleteOrRebuilt(copy);
             }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void filesAreMergedInTheFirstLifeAndInALaterOne() throws IOException, InterruptedException {
+        for (int life = 0; life < 2; life++) {
+            try (var store = open(data)) {
+                for (int batch = 20 * life + 1; batch <= 20 * life + 20; batch++) {
+                    fill(store, batch, batch);
+                    store.snapshot().join();
+                }
+                while (countTableFiles() >= 20) Thread.sleep(20);
+            }
+        }
+    }
+
+    private long countTableFiles() throws IOException {
+        try (var files = Files.list(data.resolve(RocksStore.INDEX))) {
+            return files.filter(file -> file.toString().endsWith(".sst")).count();
         }
     }
 

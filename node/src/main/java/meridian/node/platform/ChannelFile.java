@@ -21,16 +21,19 @@ final class ChannelFile implements Disk.File {
     private final Path path;
     private final FileChannel channel;
     private final OpenFiles files;
+    private final Runnable beforeRead;
 
-    ChannelFile(Path path, OpenFiles files) throws IOException {
+    ChannelFile(Path path, OpenFiles files, Runnable beforeRead) throws IOException {
         this.path = path;
         this.files = files;
+        this.beforeRead = beforeRead;
         this.channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), SecretFiles.ownerOnly());
         files.opened(this);
     }
 
     @Override
     public void read(long offset, ByteBuffer into) {
+        beforeRead.run();
         for (long at = offset; into.hasRemaining(); ) {
             long from = at;
             int read = attempt("read", path, () -> channel.read(nextStep(into), from));

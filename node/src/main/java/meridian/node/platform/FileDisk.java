@@ -18,25 +18,32 @@ import meridian.transport.process.SecretFiles;
 public final class FileDisk implements Disk {
     private final Path path;
     private final OpenFiles files;
+    private final Runnable beforeRead;
 
-    private FileDisk(Path path, OpenFiles files) {
+    private FileDisk(Path path, OpenFiles files, Runnable beforeRead) {
         this.path = path;
         this.files = files;
+        this.beforeRead = beforeRead;
     }
 
     /// The folder at `path`, created durably if it is missing.
     public static FileDisk at(Path path) {
-        return new FileDisk(path.toAbsolutePath(), new OpenFiles()).created();
+        return at(path, () -> {});
+    }
+
+    /// The same, but every read of a file first runs `beforeRead`, which may block.
+    public static FileDisk at(Path path, Runnable beforeRead) {
+        return new FileDisk(path.toAbsolutePath(), new OpenFiles(), beforeRead).created();
     }
 
     @Override
     public Disk folder(String name) {
-        return new FileDisk(path.resolve(name), files).created();
+        return new FileDisk(path.resolve(name), files, beforeRead).created();
     }
 
     @Override
     public File open(String name) {
-        return attempt("open", path.resolve(name), () -> new ChannelFile(path.resolve(name), files));
+        return attempt("open", path.resolve(name), () -> new ChannelFile(path.resolve(name), files, beforeRead));
     }
 
     @Override

@@ -14,10 +14,14 @@ final class SnapshotSchedule {
     private static final long ACCOUNTS_PER_WORK = 24;
     /// A node that is catching up has better things to do, up to a point.
     private static final long UNITS_WHILE_CATCHING_UP = 12;
+    /// So has every node for this long after a gap of this length. The first block after an outage would pass a tick
+    /// just when cold members and the banks' backlog want the CPU and the disk.
+    private static final long OUTAGE_MILLIS = 4000;
 
     private final long unit;
     private long frozenWork;
     private long timeMillis;
+    private long settledMillis;
 
     SnapshotSchedule(long snapshotWork, long accounts) {
         unit = Math.max(snapshotWork, accounts / ACCOUNTS_PER_WORK);
@@ -35,8 +39,10 @@ final class SnapshotSchedule {
         long tickMillis = Math.max(1, unit / WORK_PER_MILLI);
         // Wrong clocks can hold ledger time still for any length of time, and the replay must stay bounded then too.
         boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
+        if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
         timeMillis = ledgerMillis;
-        if (!ticked || (catchingUp && work - frozenWork < UNITS_WHILE_CATCHING_UP * unit)) return false;
+        boolean isBusy = catchingUp || ledgerMillis < settledMillis;
+        if (!ticked || (isBusy && work - frozenWork < UNITS_WHILE_CATCHING_UP * unit)) return false;
         return (work / unit + place) / spacing(role) > (frozenWork / unit + place) / spacing(role);
     }
 

@@ -86,6 +86,8 @@ final class Snapshotter {
         frozenNanos = now;
         schedule.taken(frozenWork);
         Snapshot snapshot = ledger.snapshot(follower.settings().chunkLevel());
+        long nextHeight = ledger.height() + 1;
+        follower.withBlocks(store -> store.log().expectReplayFrom(nextHeight));
         long writingNanos = periodNanos / (copiesAhead ? 3 : 8);
         long pauseNanos = writingNanos / Math.max(1, snapshot.manifest().chunkCount());
         var started = new Job(snapshot, Math.min(pauseNanos, MAX_CHUNK_PAUSE_NANOS));

@@ -28,6 +28,7 @@ public final class BlockLog {
     private final SequencedMap<Long, List<Long>> positionsByFirstHeight = new LinkedHashMap<>();
     private final BlockIndex index;
     private long damageCount;
+    private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
         shelves.put(Shelf.LIVE, RecordLog.open(disk.folder("blocks"), segmentBytes, random));
@@ -45,6 +46,12 @@ public final class BlockLog {
     /// Adds an old block that was missing, unless the log holds that height.
     public void backfill(byte[] record) {
         add(Shelf.BACKFILL, record);
+    }
+
+    /// Has the block of this height, which is yet to come, begin an extent. It can then be read without walking
+    /// through up to a segment of earlier blocks.
+    public void expectReplayFrom(long height) {
+        replayHeight = height;
     }
 
     public void sync() {
@@ -174,6 +181,7 @@ public final class BlockLog {
 
     private boolean continues(Extent extent, long height, long position) {
         return height == extent.lastHeight() + 1
+                && height != replayHeight
                 && position == extent.endPosition()
                 && extent.count() < Extent.MAX_COUNT
                 && !logOf(extent.shelf()).segmentStarts().contains(position);

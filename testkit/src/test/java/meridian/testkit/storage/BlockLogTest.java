@@ -109,6 +109,20 @@ class BlockLogTest {
         assertArrayEquals(record(1400), log.search(700, 1500, RARE_TOPIC, 1).getLast());
     }
 
+    @Test
+    void aReplayReadsNothingBelowItsSnapshot() {
+        BlockLog first = open();
+        first.expectReplayFrom(6);
+        LongStream.rangeClosed(1, 10).forEach(height -> first.append(record(height)));
+        first.sync();
+        RecordLogTest.flip(
+                volume, "blocks/" + volume.disk().folder("blocks").list().getFirst(), 4110);
+
+        BlockLog log = open();
+        assertEquals(5, log.read(6, Long.MAX_VALUE, 1 << 20).size());
+        assertEquals(0, log.damageCount());
+    }
+
     private BlockLog open() {
         return new BlockLog(volume.disk(), SEGMENT_BYTES, dice);
     }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
@@ -12,7 +14,7 @@ import java.util.function.IntSupplier;
 /// at once and want more CPU than there is, and nobody is served until the members have their state. So the others
 /// give way, and every process puts off what service does not need.
 ///
-/// Without `-Dmeridian.rush=true` nothing gives way and nothing is put off.
+/// `-Dmeridian.rush` names a folder that the host's processes share. Without it nothing gives way or is put off.
 public final class Rush {
     /// The niceness of a member, and of anything once the rush is over.
     public static final int NEEDED_FIRST = 0;
@@ -23,7 +25,12 @@ public final class Rush {
     /// A node with no seat runs on what the others leave.
     public static final int NOT_NEEDED = 19;
 
-    private static final boolean IS_ON = Boolean.getBoolean("meridian.rush");
+    private static final String FOLDER = System.getProperty("meridian.rush", "");
+    private static final boolean IS_ON = !FOLDER.isEmpty();
+    private static final Openings OPENINGS = new Openings(Path.of(FOLDER));
+    /// After its opening, a gateway still has to read enough of its index to admit the calls that are waiting.
+    private static final Duration FIRST_PAYMENTS = Duration.ofSeconds(1);
+
     private static final Duration LENGTH = Duration.ofSeconds(15);
     private static final Duration HEIGHT = Duration.ofSeconds(9);
     private static final Duration MEMBER_LOADS = Duration.ofSeconds(4);
@@ -53,6 +60,27 @@ public final class Rush {
     public static int ofGateway() {
         if (isYoungerThan(MEMBER_LOADS)) return NEEDED_NEXT;
         return isYoungerThan(QUORUM_FORMS) ? NEEDED_NEXT / 2 : NEEDED_FIRST;
+    }
+
+    /// Shows the host's nodes that banks are waiting for this gateway, until just after `opened` completes.
+    public static void announceOpening(CompletableFuture<?> opened) {
+        if (!IS_ON) return;
+        long pid = ProcessHandle.current().pid();
+        OPENINGS.begin(pid);
+        var _ = opened.whenComplete((_, _) -> inBackground(() -> {
+            LockSupport.parkNanos(FIRST_PAYMENTS.toNanos());
+            OPENINGS.end(pid);
+        }));
+    }
+
+    /// Whether banks are waiting for a gateway of this host that has only just started.
+    public static boolean areGatewaysOpening() {
+        return IS_ON && OPENINGS.isAnyUnderWay();
+    }
+
+    /// Blocks while the condition holds, but no longer than the rush lasts.
+    public static void waitWhile(BooleanSupplier condition) {
+        while (IS_ON && isYoungerThan(LENGTH) && condition.getAsBoolean()) LockSupport.parkNanos(POLL.toNanos());
     }
 
     /// Runs a task that returns at once: after the rush, or now if there is none.

@@ -1,0 +1,35 @@
+package meridian.replica.follower;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import meridian.protocol.roster.Role;
+import org.junit.jupiter.api.Test;
+
+class SnapshotScheduleTest {
+    /// So the ledger clock ticks every 8 s.
+    private static final long UNIT = 640_000;
+
+    private final SnapshotSchedule schedule = new SnapshotSchedule(UNIT, 0);
+
+    @Test
+    void theFirstSecondsAfterAnOutageAreLeftToService() {
+        schedule.restored(UNIT, 10_000);
+        assertFalse(isDue(3 * UNIT, 62_000));
+        assertFalse(isDue(3 * UNIT + 1, 64_000));
+        assertFalse(isDue(3 * UNIT + 2, 68_000));
+        assertFalse(isDue(3 * UNIT + 3, 71_999));
+        assertTrue(isDue(3 * UNIT + 4, 72_000));
+    }
+
+    @Test
+    void theReplayStaysBoundedIfLedgerTimeStandsStillAfterAnOutage() {
+        schedule.restored(UNIT, 10_000);
+        assertFalse(isDue(3 * UNIT, 62_000));
+        assertTrue(isDue(13 * UNIT, 62_000));
+    }
+
+    private boolean isDue(long work, long ledgerMillis) {
+        return schedule.isDue(work, ledgerMillis, Role.CORE, 0, false);
+    }
+}
