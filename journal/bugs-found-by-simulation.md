@@ -15,7 +15,7 @@ each bug has a scenario that does not depend on luck.
 | Seventh, after a last change to pacing | 100,000 | 0 | |
 | With the restart ceremony added | over 5,500 that reach it | 21 | Three bugs in the ceremony (7), a wiped node that shunned archives (1), and plots that were wrong (13) |
 | Eighth | 100,000 | 2 | A refusal with the wrong advice (17440), and a plot that was wrong (89411) |
-| On the release (`912617a`), from seed 100,000 | 11,000 | 0 | |
+| On `912617a`, from seed 100,000 | 11,000 | 0 | |
 
 No seed has shown a fork, a repeated payment, a wrong answer or an offence by an honest key. Two bugs lost certified blocks,
 one let a single liar stop the ledger, two stalled a bare quorum, two left nodes behind for good, two left a read unavailable,

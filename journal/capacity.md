@@ -74,9 +74,11 @@ the limit through five more places, on one set of twelve machines, with one run 
 | That gateway again | A stall at 15 million ids | Ids reach RocksDB in sorted runs | 1,700,000/s at 643 ms |
 | The leader's window and pool | See [pacing](pacing.md) | A slower controller, and a pool that lets go on a certificate | 1,700,000/s at 192 ms |
 
-That last run lasted 40 s, and we could not repeat it. An hour later other tenants were taking two to three of the members' 56 cores, and the
-release held 1,300,000/s and missed 1,500,000. At 1,700,000/s two members fell so far behind that they fetched the state
+That last run lasted 40 s, and we could not repeat it. An hour later other tenants were taking two to three of the members' 56 cores, and
+`912617a` held 1,300,000/s and missed 1,500,000. At 1,700,000/s two members fell so far behind that they fetched the state
 again and again, and the rate fell to 1,125,000/s. So beyond the limit the core carries less when callers retry than when they do not.
+We tried to bring that about on one machine, with each member on one core, a million accounts and 900,000/s offered for 20 s. The core
+carried 392,000/s without retries and 350,000 with them, in one run each. No member fetched the state, so the cause is still not known.
 
 What is left is memory latency in execution, on the slowest member of the quorum. The kernel's writeback of the logs takes up to
 a core beside it. Direct I/O would save that, and was not built, since two or three cores are still idle.

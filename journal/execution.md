@@ -26,10 +26,10 @@ The interleaved version needs 32 messages at a time and twice the code, so we ke
 We found no Java library for this, so it is our own SHA-256, in a consensus path. What makes that tolerable:
 
 - It changes no format. A node without it computes the same bytes, so a mistake shows as one node's divergence.
-- A node races it against the JDK on random messages before using it and every 10 s afterwards. One wrong hash switches
+- A node races it against the JDK on random messages before using it and four times a second afterwards. One wrong hash switches
   it off for good. Tests compare every length up to 400 bytes, and 400,000 random messages.
 - The race also solves a problem of the Vector API: before the optimising compiler reaches it, a node took 22 to 63 µs.
-  No block pays that.
+  We believed that no block paid that, and [were wrong](operating-drills.md#the-cold-start-was-a-bug).
 
 It needs an incubator module, which costs a warning in the log and the JVM's linking of classes ahead of time. And it
 needs AVX-512: one of our two kinds of machine has none, which we learnt from a benchmark that showed no gain at all.

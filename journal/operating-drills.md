@@ -62,7 +62,33 @@ either.
 We then gave [cold leaders more time](crowded-restart.md), and ran the whole drill, with its 19 processes, on each of two
 8-core machines. **Both failed**: 97,812 and 154,726 transfers were refused and then applied, and the longest waits were 25 and
 55 s. Every refusal came in the load's first 19 or 28 s, and the leader changed about seven times then. We have no run of the
-earlier build on such a machine. So a cold start under full load on a starved machine still refuses.
+earlier build on such a machine. We put it down to a starved machine.
+
+## The cold start was a bug
+
+We cut the drill down to its first twelve seconds, on eight Zen 5 cores, and took each thread's CPU time. Compilers had 40%, as we
+expected. But the threads that read batches had up to 6.8 s, a third of it in the kernel, where they need 1.2.
+
+| Change | Longest wait, s | Refused |
+|---|---|---|
+| None | 19.7, 18.5, 4.2 | 142,714, 155,298, 14,872 |
+| The optimising compiler waits longer | 4.3 | 18,590 |
+| The same, with no heap touched; with less inlining | 18.7; 3.5 | 145,002; 20,306 |
+| No vector hashing | 0.6, 0.4 | None |
+| **Vector hashing only once it is compiled** (`b13fdf6`) | 1.1, 1.0, 0.4 | None |
+
+A profile of those threads showed interpreted vector code. We guessed that the JVM had thrown the compiled code away, but its
+log showed that there had never been any. A node [races](execution.md#hashing-sixteen-messages-at-once) the vectors against the
+JDK's digest before it uses them. In the first race both are interpreted, and sixteen lanes win. The race then rested for 10 s, so
+nothing warmed the code until real batches did. All seven members had logged that win seconds before anything was compiled.
+
+A win now also needs a time that only compiled code achieves, and a winner races again every 250 ms. The true win comes after 0.5
+to 1.1 s on an idle machine. We had seen this bug twice and explained it away: as a [stall when vectors were put off, and slower
+loading when they were not](crowded-restart.md#wrong-guesses). And "won within a second" had seemed good news.
+
+The whole drill on those eight cores went from 62,062 refused and a longest wait of 8.9 s to 4,862 and 1.6 s. **That is still a
+failure.** All were refused as `overloaded` in the first two seconds, while fourteen cold JVMs that each take the machine for their own
+were compiling.
 
 ## The slowest command
 
