@@ -1,4 +1,5 @@
 """One run: starts the cluster and the callers, deals the faults, and has the record checked."""
+import contextlib
 import os
 import subprocess
 import threading
@@ -32,8 +33,10 @@ def drill(options: Namespace) -> int:
 def _run(cluster: Cluster, options: Namespace) -> int:
     all_cores = os.sched_getaffinity(0)
     cluster.start()
-    os.sched_setaffinity(0, cluster.watching.cores)
+    # Started on four cores, the callers would do without the optimising compiler.
     recorder = _start_recorder(cluster, options)
+    for pid in (recorder.pid, os.getpid()):
+        _pin(pid, cluster.watching.cores)
     record = Record(options.dir / "record")
     outages = Outages(cluster, record)
     is_over = threading.Event()
@@ -46,7 +49,7 @@ def _run(cluster: Cluster, options: Namespace) -> int:
         weather.result()
     (record.folder / "stop").touch()
     say("The faults are over. Settling, exporting and checking")
-    _unpin(recorder.pid, all_cores)
+    _pin(recorder.pid, all_cores)
     log = cluster.logs / "recorder.log"
     wait_for(lambda: recorder.poll() is not None or "Checking the record" in log.read_text(), CHECK_PATIENCE_S, 1)
     outages.require_running()
@@ -71,7 +74,8 @@ def _start_recorder(cluster: Cluster, options: Namespace) -> subprocess.Popen[by
     words = [MERIDIAN, "chaos", "--dir", cluster.layout, "--outside-faults", "--seed", options.seed, "--rate", options.rate,
              "--seconds", LONGEST_RECORDING_S, "--compare", NODES_COMPARED, "--out", options.dir / "record"]
     with log.open("w") as notes, (options.dir / "verdict.txt").open("w") as verdict:
-        recorder = subprocess.Popen(list(map(str, words)), stdout=verdict, stderr=notes, start_new_session=True)
+        recorder = subprocess.Popen(list(map(str, words)), stdout=verdict, stderr=notes, start_new_session=True,
+                                    env=os.environ | {"MERIDIAN_OPTS": "-XX:ActiveProcessorCount=8"})
     # The callers share their cores with the watchers, and must not be the ones who wait.
     Path("/proc", str(recorder.pid), "autogroup").write_text("-10")
     wait_for(lambda: recorder.poll() is not None or "recording" in log.read_text(), CHECK_PATIENCE_S, 0.2)
@@ -99,6 +103,9 @@ def _deal_conditions(cluster: Cluster, record: Record, options: Namespace, is_ov
             is_over.wait(fault.seconds)
 
 
-def _unpin(pid: int, cores: set[int]) -> None:
-    subprocess.run(["taskset", "--all-tasks", "--pid", "--cpu-list", ",".join(map(str, cores)), str(pid)],
-                   stdout=subprocess.DEVNULL, check=False)
+def _pin(pid: int, cores: set[int]) -> None:
+    """The second pass finds the threads that were made during the first."""
+    for _ in range(2):
+        for thread in Path("/proc", str(pid), "task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
