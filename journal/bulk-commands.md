@@ -42,4 +42,35 @@ One 8-core machine that ran the command, the gateways and seven members, one run
 `submit` gained less than we expected, because that machine has no CPU to spare. In a profile on eight cores, seven cold
 members took 84 CPU-seconds for the million, the gateway 21 and the command 14. With the members on machines of their own,
 20 ms apart, the three took 11.0, 9.9 and 9.1 s, of which reading and printing the file are 4. A third of the command's CPU
-is the compilers'. Holding the rows in packed arrays, and not as seven objects each, was not tried.
+is the compilers'.
+
+## The command's own cost
+
+Of the command's 7 CPU-seconds for a million rows, the optimising compiler took 1.9, the collector 1.2, and the main
+thread 1.9 for starting, reading and printing.
+
+| Tried | Result |
+|---|---|
+| Five numbers for each row, in pages | Kept. The collector has little to copy |
+| Printing a row once its answer is final, and dropping the answer | Kept. Printing overlaps sending |
+| A young heap of 128 MB | Kept. Without it the heap still grew to 1 GB. At 64 MB the requests under way outlived it |
+| Less inlining | Kept. The compiler takes about 1 s |
+| HTTP buffers of 128 KB | Kept. The client's threads take 0.2 s and not 0.4 |
+| No optimising compiler | A dry run took 3.9 s and not 2.2 |
+| The serial collector | No better on CSV, and slower on a large pacs.008 |
+
+Reading cannot overlap sending, since a malformed last row must pay nothing.
+
+Four members, the gateway and the command shared four cores of a busy machine. Old and new took turns, three runs each,
+on new files of another shape than the profiled ones. Every outcome and the final balances were checked against a model.
+
+| Medians, before and after | Seconds | The command's CPU-seconds | Its peak MB |
+|---|---|---|---|
+| A million rows, `--dry-run` | 2.4, 2.0 | 4.3, 3.0 | 773, 288 |
+| From all banks | 5.7, 5.0 | 7.8, 5.6 | 1,071, 526 |
+| From one bank | 6.0, 4.9 | 8.9, 6.2 | 1,019, 442 |
+| The same file again | 8.1, 5.8 | 9.4, 6.5 | 1,018, 508 |
+| 137 rows | 0.61, 0.65 | 1.2, 1.2 | 134, 150 |
+
+The times of one kind of run differed by up to half, so the CPU and memory are the firmer figures. What remains is
+spread thinly over parsing, formatting and compiling.
