@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /// A folder in which each of a host's gateways keeps an empty file, named after its process id, while it starts. It
@@ -11,7 +14,17 @@ import java.util.stream.Stream;
 record Openings(Path folder) {
     private static final System.Logger LOG = System.getLogger(Openings.class.getName());
 
-    void begin(long pid) {
+    /// Keeps the gateway's file until `served` completes in any way, or the limit has passed.
+    ///
+    /// @return completes once the file is gone
+    CompletableFuture<Void> announce(long pid, CompletableFuture<?> served, Duration limit) {
+        begin(pid);
+        return served.handle((_, _) -> true)
+                .completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRunAsync(() -> end(pid));
+    }
+
+    private void begin(long pid) {
         try {
             Files.createDirectories(folder);
             try (Stream<Path> files = Files.list(folder)) {
@@ -23,7 +36,7 @@ record Openings(Path folder) {
         }
     }
 
-    void end(long pid) {
+    private void end(long pid) {
         try {
             Files.deleteIfExists(fileOf(pid));
         } catch (IOException e) {

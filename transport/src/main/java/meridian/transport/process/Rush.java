@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -62,15 +64,12 @@ public final class Rush {
         return isYoungerThan(QUORUM_FORMS) ? NEEDED_NEXT / 2 : NEEDED_FIRST;
     }
 
-    /// Shows the host's nodes that banks are waiting for this gateway, until just after `opened` completes.
+    /// Shows the host's nodes that banks are waiting for this gateway, until just after `opened` completes. One
+    /// that never opens must not hold up every node that starts later, so this too ends with the rush.
     public static void announceOpening(CompletableFuture<?> opened) {
         if (!IS_ON) return;
-        long pid = ProcessHandle.current().pid();
-        OPENINGS.begin(pid);
-        var _ = opened.whenComplete((_, _) -> inBackground(() -> {
-            LockSupport.parkNanos(FIRST_PAYMENTS.toNanos());
-            OPENINGS.end(pid);
-        }));
+        Executor justAfter = CompletableFuture.delayedExecutor(FIRST_PAYMENTS.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = OPENINGS.announce(ProcessHandle.current().pid(), opened.thenRunAsync(() -> {}, justAfter), LENGTH);
     }
 
     /// Whether banks are waiting for a gateway of this host that has only just started.

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,6 +19,8 @@ class OpeningsTest {
     /// Above the largest that Linux gives out.
     private static final long DEAD = 1 << 23;
 
+    private static final Duration NO_LIMIT = Duration.ofDays(1);
+
     private final Path folder;
     private final Openings openings;
 
@@ -25,30 +30,47 @@ class OpeningsTest {
     }
 
     @Test
-    void nodesWaitUntilTheLastGatewayHasOpened() {
+    void nodesWaitUntilTheLastGatewayHasOpenedOrFailed() {
         assertFalse(openings.isAnyUnderWay());
-        openings.begin(SELF);
-        openings.begin(PARENT);
-        openings.end(SELF);
+        var first = new CompletableFuture<Void>();
+        var last = new CompletableFuture<Void>();
+        var firstEnded = openings.announce(SELF, first, NO_LIMIT);
+        var lastEnded = openings.announce(PARENT, last, NO_LIMIT);
+        first.complete(null);
+        firstEnded.join();
         assertTrue(openings.isAnyUnderWay());
-        openings.end(PARENT);
+        last.completeExceptionally(new IOException("no index"));
+        lastEnded.join();
+        assertFalse(openings.isAnyUnderWay());
+    }
+
+    @Test
+    void aGatewayThatNeverOpensHoldsNobodyUpPastTheLimit() throws Exception {
+        openings.announce(SELF, new CompletableFuture<>(), Duration.ofMillis(10))
+                .get(1, TimeUnit.MINUTES);
         assertFalse(openings.isAnyUnderWay());
     }
 
     @Test
     void aGatewayThatDiedHoldsNobodyUpAndIsClearedAway() throws IOException {
-        openings.begin(DEAD);
+        beginOpening(DEAD);
         Files.createFile(folder.resolve("stray"));
         assertFalse(openings.isAnyUnderWay());
-        openings.begin(SELF);
+        beginOpening(SELF);
         assertFalse(Files.exists(folder.resolve(Long.toString(DEAD))));
     }
 
     @Test
     void aFolderThatCannotBeUsedStopsNothing() throws IOException {
         Files.createFile(folder);
-        openings.begin(SELF);
+        var served = new CompletableFuture<Void>();
+        var ended = openings.announce(SELF, served, NO_LIMIT);
         assertFalse(openings.isAnyUnderWay());
-        openings.end(SELF);
+        served.complete(null);
+        ended.join();
+    }
+
+    private void beginOpening(long pid) {
+        var _ = openings.announce(pid, new CompletableFuture<>(), NO_LIMIT);
     }
 }
