@@ -20,6 +20,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final String TOUCH_FIRST = "-XX:+AlwaysPreTouch";
     private static final String TOUCH_WHILE_SERVING = "-Dmeridian.touchHeap=true";
+    private static final String TRIM_REGULARLY = "-XX:TrimNativeHeapInterval=30000";
     private static final String ZGC = "-XX:+UseZGC";
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
@@ -57,9 +58,9 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         else if (!isRoomy()) {
             int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
             flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
-            // The compilers leave tens of megabytes with the C library.
-            if (IS_LINUX) flags.add("-XX:TrimNativeHeapInterval=30000");
         }
+        // The compilers leave tens of megabytes with the C library, and a gateway's index hundreds.
+        if (IS_LINUX && (kind == ProcessKind.GATEWAY || (!isRoomy() && !isStarved()))) flags.add(TRIM_REGULARLY);
         return flags;
     }
 
@@ -92,12 +93,15 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     }
 
     /// On a crowded host CPU is scarcer than a pause is harmful, since a quorum does not wait for one paused node.
-    /// The low time ratio keeps G1 from using the room above the usual size until it must.
+    /// The low time ratio keeps G1 from using the room above the usual size until it must, and it then grows in
+    /// small steps.
     private List<String> thrifty() {
         var flags = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:GCTimeRatio=3",
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1ExpandByPercentOfAvailable=3",
                 "-Xms" + (256 + stateMebibytes()) + "m",
                 "-Xmx" + (1536 + stateMebibytes() * 4) + "m"));
         flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
