@@ -124,6 +124,57 @@ the fifth member had its state after 8.1 to 8.8 s, of which 3 to 4 were replay, 
 came last. On c3c1606 the quorum voted after 7.5 s and 25 banks were writing by 8.4. The other five shared a machine with two
 seats, and their gateways only listened at 7.5 s. So giving way came too late to help, and the replay had to shrink.
 
+## Eight hosts on one machine
+
+The first full run of `testkit/drills/hosts` was on b2e846a, with defaults that were fixed beforehand: seed 1, 1,800 s,
+60,000/s and 15 million accounts. It was run once, and failed. [The manual](../docs/chaos.md#results) has the waits. All 51
+outages and 28 conditions were dealt, and the faults struck: all 54 disks that lost power lost the write made just before,
+and the three wiped and three rolled-back members each logged that they were fenced.
+
+| Promise | Checks | Broken |
+|---|---|---|
+| `NOT_LOST`, `NOT_REORDERED`, `NOT_REPEATED` | 176,440,472; 168,732,813; 92,227,577 | 0 |
+| `ONE_ORDER`, `NO_OVERDRAFT` | 15,338; 99,354,425 | 0 |
+| `READS_ADVANCE`, `READS_TRUE` | 264,313; 345,054 | 0 |
+| `REFUSED_STAYS_OUT`, `REFUSES_WITHOUT_QUORUM` | 11,641,674; 24,900 | 0 |
+| `RULES_KEPT`, `FEED_WHOLE`, `RECOVERS` | 22,230; 220; 3 | 0 |
+| `SERVICE_RESUMES`, for each bank's gap of a second or more | 1,390 | **197** |
+
+No node offered a proof or was convicted, and the logs held none of 168 keys and tokens. A separate script over the
+events also found no read that went back.
+
+**The misses.** Times in the last column count from the start command. A gateway *listens*, and *writes* once its opening is
+certified.
+
+| At, s | Fault | Wait, s | What the logs show |
+|---|---|---|---|
+| 211 | Total power loss | 13.3 | A quorum voted at 6.1. The last gateway shared a disk at 18 MiB/s with two seats, listened at 8.3 and wrote at 13.0 |
+| 250 | Seven members killed, five started | 10.02 | The fifth took its seat at 7.2. The last bank had old transfers certified by 8.1, was refused as overloaded, and got a new one at 10.02. The check, which counts any new height, saw 9.1 |
+| 563 | Total power loss | 12.9 | A bare quorum voted at 6.6, since one host had two seats. Gateways listened at 4.2 to 8.2 and wrote at 7.3 to 12.3 |
+| 931 | Total power loss | 13.7 | A quorum voted at 5.5. Two gateways on uncapped disks listened at about 6 and wrote at about 13 |
+| 1,031 | Total power loss, with 2.9% loss in a site | 15.8 | A quorum voted at 8.2. Gateways wrote at 9.2 to 14.9 |
+| 1,447 | Total power loss, capped disks | 34.6 | The fifth member voted at 17.3: on two hosts with two seats, replay took 7 to 10 s, against 1.5 beside one. Three leaders were then replaced at 29 to 31. The last gateway, on the disk at 18 MiB/s, wrote at 19.0, but its calls timed out until 32.6 |
+| 1,836 | Total power loss | 20.1 | One host had two seats. The fifth member sat at 8.8, views changed until 10.5, and gateways wrote at 13.0 to 17.5 |
+| 761, 897, 997, 1,318, 1,416, 1,801 | Power loss on one host | 10.1 to 13.1 | The ledger ran. That host's gateways listened at 4.8 to 7.7, and its last wrote at 9.4 to 12.2 |
+| 669, 1,538 | A killed gateway | 13.1, 14.8 | It listened only at 10.3 and 9.3, on a host whose other processes were serving |
+| 1,302, 1,682 | None | 14.2, 109.5 | The machine had no memory left |
+
+CPU use was sampled from about 970 s on. The hosts were mostly under a quarter idle between faults, and had next to no
+idle time while restarting. That makes a lack of CPU the likely cause of the slow starts. No profile was taken.
+
+**Memory.** A gateway on a crowded host starts with a heap of 768 MB and may take 2,816. Three minutes after a restart, all 25 that had
+run that long held about 3.1 GB each, at 2,000 transfers a second. Thirty of those, 14 nodes of about 1.5 GB and the callers
+do not fit in 126 GB without swap. Nothing was killed: the kernel took 88% of the CPU, and no bank was served for 106 s.
+The ledger then went on by itself. The last seven outages came up to 230 s late, so the run lasted 2,000 s.
+
+**One thing was done by hand.** At 815 s, with under 1 GB free, `jcmd` set `SoftMaxHeapSize` to 4 GB on the callers' JVM, which
+had committed 11. No node, gateway, limit or fault was touched. Five misses came before that. A stop of 4.5 s after a
+leader was killed began just before it, so that figure may be the callers' and not the ledger's.
+
+**The load sagged.** The callers first sent 89,430,941 transfers, of 120 million at the full rate. In two-minute periods
+they offered 44,600 to 58,800 a second for the first 16 minutes, and 3,900 to 58,000 afterwards. The median wait of a
+first attempt went from about 0.1 s to 0.2 to 1.0 s.
+
 ## A hostile bank on real processes
 
 `rogue` signs by hand, since a flood through the SDK would keep to its window and prove little. It runs in its own process,
