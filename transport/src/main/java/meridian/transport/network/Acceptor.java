@@ -72,7 +72,8 @@ final class Acceptor implements AutoCloseable {
             EventLoop thread = endpoint.threads().next(preamble.lane(), preamble.fromGateway());
             channel.deregister()
                     .addListener(_ -> thread.register(channel).addListener(moved -> {
-                        if (moved.isSuccess()) handOver(channel, preamble);
+                        // The caller may hang up while its connection is between the two threads.
+                        if (moved.isSuccess() && channel.isOpen()) handOver(channel, preamble);
                         else IoThreads.hangUp(channel);
                     }));
         }
