@@ -133,6 +133,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     void disconnected(Peer.Node peer) {
         nodes.disconnected(peer);
+        queries.disconnected(peer);
     }
 
     @Override

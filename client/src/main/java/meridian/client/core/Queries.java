@@ -105,6 +105,11 @@ final class Queries {
             loop.after(environment.settings().hedgeAfter().dividedBy(2), () -> unanswered(id, attempts));
     }
 
+    /// A node that cannot be reached will not answer what it was asked.
+    void disconnected(Peer.Node peer) {
+        List.copyOf(open.keySet()).forEach(id -> declined(peer, id));
+    }
+
     /// After an outage most nodes decline these while they load, and a gateway has only a few open.
     private static boolean holdsUpAnOpening(Open<?> query) {
         return query.question instanceof Question.Chain

@@ -74,6 +74,20 @@ class GatewayReadsTest {
     }
 
     @Test
+    void aReadMovesOnAsSoonAsItsNodeIsSeenToBeGone() {
+        var followers = new ArrayList<>(consortium.nodes());
+        followers.removeAll(consortium.members());
+        consortium.awaitCertificate(alice.pay(bob, 10));
+        consortium.runFor(ofSeconds(1));
+        followers.forEach(SimNode::kill);
+
+        var read = bank.gateway().balance(alice.id(), 0);
+
+        consortium.within(ofMillis(50)).await("the read", read::isDone);
+        assertEquals(90, read.join().state().orElseThrow().balance());
+    }
+
+    @Test
     void aMemberThatWasReportedGoneIsAskedAgainOnceItIsHeard() {
         SimNode onlyServer = consortium.members().getLast();
         consortium.awaitCertificate(alice.pay(bob, 10));
