@@ -16,6 +16,8 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     private static final long MAX_ROOMY_HEAP_MEBIBYTES = 4 * 1024;
     private static final long MAX_ROOMY_SLACK_MEBIBYTES = 3 * 1024;
 
+    private static final long MAX_GATEWAY_HEAP_MEBIBYTES = 2816;
+
     private static final String NO_OPTIMISING_COMPILER = "-XX:TieredStopAtLevel=1";
     private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final String TOUCH_FIRST = "-XX:+AlwaysPreTouch";
@@ -33,6 +35,14 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
             "-XX:Tier4CompileThreshold=150000",
             "-XX:Tier4BackEdgeThreshold=400000");
 
+    /// The quick compiler took a quarter of a gateway's start, much of it for code that is not run again.
+    private static final List<String> LESS_QUICK_COMPILING = List.of(
+            "-XX:Tier3InvocationThreshold=1000",
+            "-XX:Tier3MinInvocationThreshold=500",
+            "-XX:Tier3CompileThreshold=8000",
+            "-XX:C1MaxInlineSize=10",
+            "-XX:C1InlineStackLimit=2");
+
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -49,8 +59,11 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         if (isRoomy()) flags.addAll(roomy(usual));
         else if (kind == ProcessKind.WATCHER) flags.addAll(compact());
         else if (isStarved()) flags.addAll(frugal(usual));
-        else if (kind == ProcessKind.GATEWAY) flags.addAll(shortPauses(usual * 2, usual * 2 + 2048));
-        else flags.addAll(thrifty());
+        else if (kind != ProcessKind.GATEWAY)
+            flags.addAll(thrifty(256 + stateMebibytes(), 1536 + stateMebibytes() * 4));
+        else if (joinsTheRush) flags.addAll(thrifty(usual / 2, MAX_GATEWAY_HEAP_MEBIBYTES));
+        else flags.addAll(shortPauses(usual * 2, MAX_GATEWAY_HEAP_MEBIBYTES));
+        if (joinsTheRush && kind == ProcessKind.GATEWAY) flags.addAll(LESS_QUICK_COMPILING);
         // Vector hashing saves a tenth of a core, but compiling it adds over a second to a crowded restart.
         if (!joinsTheRush && kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
         if (joinsTheRush || (kind == ProcessKind.WATCHER && !isRoomy() && !isStarved())) flags.addAll(LATE_OPTIMISING);
@@ -92,18 +105,18 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
         return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", "-Xmx" + (usualMebibytes * 2 + 1024) + "m");
     }
 
-    /// On a crowded host CPU is scarcer than a pause is harmful, since a quorum does not wait for one paused node.
+    /// On a crowded host CPU and memory are scarcer than a pause is harmful. Shenandoah would fill all that it may.
     /// The low time ratio keeps G1 from using the room above the usual size until it must, and it then grows in
     /// small steps.
-    private List<String> thrifty() {
+    private static List<String> thrifty(long mebibytes, long maxMebibytes) {
         var flags = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:GCTimeRatio=3",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1ExpandByPercentOfAvailable=3",
-                "-Xms" + (256 + stateMebibytes()) + "m",
-                "-Xmx" + (1536 + stateMebibytes() * 4) + "m"));
+                "-Xms" + mebibytes + "m",
+                "-Xmx" + maxMebibytes + "m"));
         flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
         return flags;
     }
