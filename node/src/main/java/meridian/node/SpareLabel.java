@@ -26,7 +26,7 @@ public final class SpareLabel implements FollowerListener {
         this.self = self;
     }
 
-    static boolean isIn(Path data) {
+    public static boolean isIn(Path data) {
         return Files.exists(data.resolve(NAME));
     }
 

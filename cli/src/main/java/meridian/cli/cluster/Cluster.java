@@ -176,6 +176,11 @@ public record Cluster(Path dir, ClusterFile file) {
         return folderOf(process).resolve("listening");
     }
 
+    /// See [meridian.transport.process.Rush].
+    Path rushFolder() {
+        return dir.resolve("opening");
+    }
+
     public Path dataOf(Entry process) {
         return dir.resolve(process.data());
     }

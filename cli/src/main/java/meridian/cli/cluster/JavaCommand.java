@@ -21,8 +21,6 @@ final class JavaCommand {
     private static final String GATEWAY_MAIN = "meridian.gateway.GatewayMain";
     private static final String DRILL_MAIN = "meridian.testkit.adversary.HostileNode";
 
-    private static final String RUSH_FOLDER = "opening";
-
     private JavaCommand() {}
 
     static List<String> of(Cluster cluster, Entry process) throws IOException {
@@ -38,7 +36,7 @@ final class JavaCommand {
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
-        if (joinsTheRush) words.add("-Dmeridian.rush=" + cluster.dir().resolve(RUSH_FOLDER));
+        if (joinsTheRush) words.add("-Dmeridian.rush=" + cluster.rushFolder());
         StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));
         words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.node.SpareLabel;
 
 /// When a host is short of CPU, the nodes that nobody waits for give way.
 final class Priority {
@@ -62,6 +63,11 @@ final class Priority {
                 && neighbours.stream()
                         .map(Entry::kind)
                         .anyMatch(kind -> kind == ProcessKind.CORE || kind == ProcessKind.STANDBY);
+    }
+
+    /// Whether it is a node that had no seat, on a host where banks' gateways would wait for its start-up.
+    static boolean startsLast(Cluster cluster, Entry process) {
+        return joinsTheRush(cluster, process) && SpareLabel.isIn(cluster.dataOf(process));
     }
 
     static void yieldSession(Process background) throws InterruptedException {

@@ -12,11 +12,15 @@ import java.util.function.UnaryOperator;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.transport.process.Openings;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
 public final class Startup {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(100);
+
+    /// Even at the lowest priority, starting a node takes a tenth of a four-core host in the seconds that count.
+    private static final Duration GATEWAYS_FIRST = Duration.ofSeconds(9);
 
     /// Counted from the last process that came up, so a large cluster on a small machine has the time it needs.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -55,12 +59,35 @@ public final class Startup {
         Optional<StartupCache> cache = StartupCache.ofThisBuild();
         boolean isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
         if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();
-        for (Entry process : wanted) {
-            if (processes.find(process).isEmpty()) started.put(process, processes.start(process));
-        }
+        launchMissing(wanted.stream()
+                .filter(process -> !Priority.startsLast(cluster, process))
+                .toList());
+        if (wanted.stream().anyMatch(process -> Priority.startsLast(cluster, process))) letGatewaysOpen();
+        launchMissing(wanted);
         await(wanted, this::listening);
         if (untilServing) awaitHealthy(wanted);
         if (cache.isPresent() && !isFirstStart) cache.get().makeInBackground();
+    }
+
+    private void launchMissing(List<Entry> wanted) throws IOException {
+        for (Entry process : wanted) {
+            boolean isMissing =
+                    !started.containsKey(process) && processes.find(process).isEmpty();
+            if (isMissing) started.put(process, processes.start(process));
+        }
+    }
+
+    /// A gateway announces its opening before it listens.
+    private void letGatewaysOpen() throws InterruptedException {
+        List<Entry> gateways =
+                cluster.gatewayProcesses().stream().filter(started::containsKey).toList();
+        var openings = new Openings(cluster.rushFolder());
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < GATEWAYS_FIRST.toNanos()
+                && !gateways.isEmpty()
+                && (listening(gateways).size() < gateways.size() || openings.isAnyUnderWay())) {
+            Thread.sleep(POLL);
+        }
     }
 
     private void awaitHealthy(List<Entry> wanted) throws IOException, InterruptedException {

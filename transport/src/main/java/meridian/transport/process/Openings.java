@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /// A folder in which each of a host's gateways keeps an empty file, named after its process id, while it starts. It
 /// only decides who goes first, so a failure to use it costs nothing but time.
-record Openings(Path folder) {
+public record Openings(Path folder) {
     private static final System.Logger LOG = System.getLogger(Openings.class.getName());
 
     /// Keeps the gateway's file until `served` completes in any way, or the limit has passed.
@@ -45,7 +45,7 @@ record Openings(Path folder) {
     }
 
     /// A gateway that died while it started does not count.
-    boolean isAnyUnderWay() {
+    public boolean isAnyUnderWay() {
         try (Stream<Path> files = Files.list(folder)) {
             return files.anyMatch(Openings::isAlive);
         } catch (IOException noneEverBegan) {
