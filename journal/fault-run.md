@@ -127,7 +127,7 @@ seats, and their gateways only listened at 7.5 s. So giving way came too late to
 ## Eight hosts on one machine
 
 The first full run of `testkit/drills/hosts` was on b2e846a, with defaults that were fixed beforehand: seed 1, 1,800 s,
-60,000/s and 15 million accounts. It was run once, and failed. [The manual](../docs/chaos.md#results) has the waits. All 51
+60,000/s and 15 million accounts. It was run once, and failed. All 51
 outages and 28 conditions were dealt, and the faults struck: all 54 disks that lost power lost the write made just before,
 and the three wiped and three rolled-back members each logged that they were fenced.
 
@@ -141,7 +141,19 @@ and the three wiped and three rolled-back members each logged that they were fen
 | `SERVICE_RESUMES`, for each bank's gap of a second or more | 1,390 | **197** |
 
 No node offered a proof or was convicted, and the logs held none of 168 keys and tokens. A separate script over the
-events also found no read that went back.
+events also found no read that went back. The ledger held 84,378,388 transfers and cancels.
+
+| Fault | Last bank's wait after the start command or the healing, s |
+|---|---|
+| Power loss on all seven hosts | **13.3, 12.9, 13.7, 15.8, 34.6, 20.1** |
+| Power loss on one member's host, for the banks whose gateways are there | 8.9, 7.8, 8.8, **10.1, 11.4, 11.1, 13.1, 10.8, 10.6** |
+| A bare quorum returns after a kill; after a pause | **10.02**; 3.7, 5.6 |
+| A gateway is killed | 5.7, **13.1, 14.8** |
+| Partitions, 12 times | 3.2 at most |
+| One or two members are killed, paused, wiped or rolled back, or the watchers lose power, 18 times | 1.2 at most. One killed leader stopped the ledger for 4.5 s before that |
+| No outage, but the machine has no memory left | **14.2, 109.5** |
+
+A wiped gateway was healthy after 12.6, 48 and 243 s. The last includes the longer stall, and is over the drill's limit of 180.
 
 **The misses.** Times in the last column count from the start command. A gateway *listens*, and *writes* once its opening is
 certified.
@@ -174,6 +186,59 @@ leader was killed began just before it, so that figure may be the callers' and n
 **The load sagged.** The callers first sent 89,430,941 transfers, of 120 million at the full rate. In two-minute periods
 they offered 44,600 to 58,800 a second for the first 16 minutes, and 3,900 to 58,000 afterwards. The median wait of a
 first attempt went from about 0.1 s to 0.2 to 1.0 s.
+
+## The same drill again
+
+The drill was repeated once, unchanged, on 396ae54. By then a gateway beside a member had a small G1 heap and compiled less, a
+question moved on as soon as its node was gone, and a host's seatless nodes started after its gateways. **It failed again.**
+[The manual](../docs/chaos.md#results) has the waits. Nothing was done by hand. All 51 outages and 28 conditions were dealt,
+all 54 disks that lost power lost the write made just before, and each of the six wiped or rolled-back members logged that
+it was fenced.
+
+| Promise | Checks | Broken |
+|---|---|---|
+| `NOT_LOST`, `NOT_REORDERED`, `NOT_REPEATED` | 191,781,383; 182,907,463; 99,100,712 | 0 |
+| `ONE_ORDER`, `NO_OVERDRAFT` | 14,232; 106,443,211 | 0 |
+| `READS_ADVANCE`, `READS_TRUE` | 279,852; 365,877 | 0 |
+| `REFUSED_STAYS_OUT`, `REFUSES_WITHOUT_QUORUM` | 8,088,040; 24,911 | 0 |
+| `RULES_KEPT`, `FEED_WHOLE`, `RECOVERS` | 27,064; 232; 3 | 0 |
+| `SERVICE_RESUMES`, for each bank's gap of a second or more | 742 | **136** |
+
+No node offered a proof or was convicted, and the logs held none of 168 keys and tokens. A separate script over the
+events also found no read that went back.
+
+| | b2e846a | 396ae54 |
+|---|---|---|
+| Episodes over 10 s | 17 | 8 |
+| Total power losses over 10 s, and their median | 6 of 6, 14.8 s | 6 of 6, 14.5 s |
+| Power losses on one host over 10 s, and their median | 6 of 9, 10.6 s | 1 of 9, 8.0 s |
+| A gateway's memory | About 3.1 GB | 1.1 GB at most |
+| The least memory available | None | 57 GB |
+| Transfers first sent, and the run's length | 89,430,941 in 2,000 s | 94,962,587 in 1,880 s |
+
+So the memory is mended and one host restarts sooner, but **a total power loss is no better**. These are single runs, and the seed
+does not fix where swaps put the seats.
+
+**The misses.** Times count from the start command. Hosts 1 and 2 have five gateways, and the others four.
+
+| At, s | Fault | Wait, s | What the logs show |
+|---|---|---|---|
+| 211 | Total power loss | 11.7 | Host 2 had two seats and the disk at 18 MiB/s. The other five members sat by 8.3. Host 2's last gateway listened at 9.7 and wrote at 11.4 |
+| 564 | Total power loss | 16.3 | Five members sat by 6.9, and host 5's two at 16 and 18. A silent leader was replaced at 11.2. The last gateway, on host 2, listened at 7.3 and wrote at 15.3 |
+| 930 | Total power loss | 14.5 | Five sat by 7.3, and host 5's two at 15. The last gateway, on host 2, listened at 6.8 and wrote at 13.7 |
+| 1,037 | Total power loss, with 2.9% loss in a site | 14.4 | Five sat by 5.2, and host 5's two at 16 and 18. The last gateway, on host 2, listened at 5.9 and wrote at 13.9 |
+| 1,447 | Total power loss, capped disks | 40.7 | Hosts 4 and 6 had two seats each, at 18 and 62 MiB/s. Host 6's members took 7 s to replay what took others 1.4, so the fifth sat at 14.8. The leader changed ten times from 15 to 34. All gateways but host 4's wrote by 19.7. There one wrote only at 39.6, and another wrote at 21.0 but had its calls time out, and then refused for want of a quorum while the ledger ran |
+| 1,714 | Total power loss | 14.5 | Five sat by 5.8, and host 7's two at 20. The last gateway, on host 1, listened at 6.4 and wrote at 13.5 |
+| 756 | Power loss on host 2 | 10.8 | The ledger ran. Four gateways wrote by 7.5. The fifth listened at 4.9 and wrote at 9.7 |
+| 1,544 | A killed gateway | 10.6 | It listened at 6.0 and wrote at 9.9, on a host with almost no idle CPU |
+
+The four total losses of 14 to 16 s share a pattern. The two members that shared a host sat only after 14 s, which left a bare quorum.
+That quorum needed the members on hosts 1 and 2, each beside five cold gateways with no idle CPU. The ledger made about 8 to 14
+blocks a second meanwhile, and those hosts' last gateways took 7 to 8 s from listening to writing. A lack of CPU is the likely
+cause. No profile was taken. In the 40.7 s, host 4 was up to a quarter idle while its gateways waited, which points to its disk.
+
+**The load** was 30,100 to 59,900 a second in two-minute periods. The last wiped gateway's rebuild put the final seven outages
+about 100 s late.
 
 ## A hostile bank on real processes
 
