@@ -78,7 +78,7 @@ public final class Startup {
     }
 
     /// A gateway announces its opening before it listens.
-    private void letGatewaysOpen() throws InterruptedException {
+    private void letGatewaysOpen() throws IOException, InterruptedException {
         List<Entry> gateways =
                 cluster.gatewayProcesses().stream().filter(started::containsKey).toList();
         var openings = new Openings(cluster.rushFolder());
@@ -86,6 +86,7 @@ public final class Startup {
         while (System.nanoTime() - startNanos < GATEWAYS_FIRST.toNanos()
                 && !gateways.isEmpty()
                 && (listening(gateways).size() < gateways.size() || openings.isAnyUnderWay())) {
+            tend();
             Thread.sleep(POLL);
         }
     }
@@ -103,9 +104,7 @@ public final class Startup {
         long lastArrivalNanos = System.nanoTime();
         while (true) {
             if (waiting.removeAll(ready.apply(waiting))) lastArrivalNanos = System.nanoTime();
-            requireAlive();
-            started.forEach(
-                    (process, child) -> Priority.applyToSession(Priority.niceness(cluster, process), child.pid()));
+            tend();
             if (waiting.isEmpty()) return;
             if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
             progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");
@@ -132,6 +131,11 @@ public final class Startup {
                     .isPresent()) healthy.add(waiting.get(i));
         }
         return healthy;
+    }
+
+    private void tend() throws IOException {
+        requireAlive();
+        started.forEach((process, child) -> Priority.applyToSession(Priority.niceness(cluster, process), child.pid()));
     }
 
     private void requireAlive() throws IOException {

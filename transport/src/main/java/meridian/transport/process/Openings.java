@@ -1,6 +1,7 @@
 package meridian.transport.process;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ public record Openings(Path folder) {
     public boolean isAnyUnderWay() {
         try (Stream<Path> files = Files.list(folder)) {
             return files.anyMatch(Openings::isAlive);
-        } catch (IOException noneEverBegan) {
+        } catch (IOException | UncheckedIOException noneToBeSeen) {
             return false;
         }
     }
