@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 /// The gateway's copy of its bank's chain, which is what the index holds or is about to. It grows only by certified
 /// results, each naming the one before, so no node can leave a batch out. What was not pushed is pulled.
 final class BankChain {
+    /// More than a busy gateway signs between two flushes of its index.
+    private static final int TAIL_BATCHES = 1024;
+
     interface Listener {
+        /// Whether callers wait until this chain is current.
+        boolean isOpening();
+
         /// The next batch of the chain was pulled. The listener must [#append] it.
         void pulled(Link link, Certificate<Commit> certificate);
 
@@ -130,7 +136,7 @@ final class BankChain {
     /// Pulls what is known to be missing, no faster than the index takes it.
     void catchUp() {
         boolean indexKeepsUp = unindexedOperations <= environment.settings().maxQueuedOperations();
-        if (!pulling && length() < knownLength && indexKeepsUp) pull(pages.next(marker));
+        if (!pulling && length() < knownLength && indexKeepsUp) pull(pages.next(marker, route()));
     }
 
     /// Asks the members whether there is more, in case a push was lost.
@@ -138,6 +144,11 @@ final class BankChain {
         long briefNanos = environment.settings().resendAfter().toNanos();
         long timeoutNanos = length() < knownLength ? ChainPages.TIMEOUT_NANOS : briefNanos;
         if (!pulling) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
+    }
+
+    private Nodes.Route route() {
+        boolean isTail = listener.isOpening() && knownLength() - length() <= TAIL_BATCHES;
+        return isTail ? Nodes.Route.TAIL : Nodes.Route.ARCHIVES;
     }
 
     private void pull(CompletableFuture<Page> coming) {
@@ -158,7 +169,7 @@ final class BankChain {
             }
             listener.pulled(link, page.certificate());
         }
-        if (length() > before) pages.readAhead(page, marker, knownLength() - length());
+        if (length() > before) pages.readAhead(page, marker, knownLength() - length(), route());
         listener.advanced();
         catchUp();
     }

@@ -48,20 +48,20 @@ final class ChainPages {
     }
 
     /// A page that was asked for ahead and should reach back to the marker, or else the one just after it.
-    CompletableFuture<Page> next(Marker marker) {
+    CompletableFuture<Page> next(Marker marker, Nodes.Route route) {
         boolean isGuessed = !ahead.isEmpty() && ahead.getFirst().fromHeight <= marker.height() + 1;
-        return isGuessed ? ahead.removeFirst().page : after(marker, Nodes.Route.ARCHIVES, TIMEOUT_NANOS);
+        return isGuessed ? ahead.removeFirst().page : after(marker, route, TIMEOUT_NANOS);
     }
 
     /// A page has moved the chain on to this marker, and at least `missingBatches` are still to come.
-    void readAhead(Page taken, Marker marker, long missingBatches) {
+    void readAhead(Page taken, Marker marker, long missingBatches, Nodes.Route route) {
         long wanted = Math.min(MOST_AHEAD, missingBatches / taken.links.size() - 1);
         if (missingBatches == 0) ahead.clear();
         long strideHeights = Math.max(1, taken.heights() * 7 / 8);
         while (ahead.size() < wanted) {
             long from = Math.max(marker.height() + 1, ahead.isEmpty() ? 0 : ahead.getLast().fromHeight + strideHeights);
             var question = new Question.Chain(marker.head().sequence(), from);
-            ahead.add(new Guess(from, ask(question, Nodes.Route.ARCHIVES, TIMEOUT_NANOS, Long.MAX_VALUE)));
+            ahead.add(new Guess(from, ask(question, route, TIMEOUT_NANOS, Long.MAX_VALUE)));
         }
     }
 

@@ -248,9 +248,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private void readHead() {
         if (polling || tenure.state() == GatewayState.STOPPED) return;
         polling = true;
-        // After an outage the members are back first.
-        var route = tenure.state() == GatewayState.OPENING ? Nodes.Route.MEMBERS : Nodes.Route.FOLLOWERS;
-        var _ = reads.head(0, route, pollDeadlineNanos()).whenComplete((head, _) -> {
+        var _ = reads.head(0, pollRoute(), pollDeadlineNanos()).whenComplete((head, _) -> {
             polling = false;
             // An opening waits for this, so after an outage there is no pause between attempts.
             if (head == null && tenure.state() == GatewayState.OPENING) loop.after(TICK, this::readHead);
@@ -277,7 +275,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     private CompletableFuture<Roster> refreshRoster(long minHeight, long deadlineNanos) {
         long floor = Math.max(minHeight, certificates.height());
-        return queries.ask(new Question.Members(floor), Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
+        return queries.ask(new Question.Members(floor), pollRoute(), deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Members(var found, var records, var summary))) return null;
             long height = anchor.commit().height();
             boolean proves =
@@ -300,6 +298,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         roster = proven;
         listener.rosterChanged(roster);
         nodes.update(roster, certificates.epochs().current());
+    }
+
+    /// After an outage the members are back first, and each other node that is tried costs a handshake.
+    private Nodes.Route pollRoute() {
+        return tenure.isOpening() ? Nodes.Route.MEMBERS : Nodes.Route.FOLLOWERS;
     }
 
     private long pollDeadlineNanos() {

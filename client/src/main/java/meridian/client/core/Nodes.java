@@ -30,6 +30,9 @@ final class Nodes {
         /// Watchers keep only a recent tail, so standbys and members take turns. Each question goes to the next
         /// one, so that a node that trickles history holds up only its share.
         ARCHIVES,
+        /// The last seconds of history, when callers wait for them. Members are connected already, and after an outage
+        /// they are back first.
+        TAIL,
         /// They hear of a block first.
         MEMBERS
     }
@@ -105,7 +108,7 @@ final class Nodes {
         Peer.Node chosen = switch (route) {
             case FOLLOWERS -> follower(attempt % 3);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
-            case MEMBERS -> null;
+            case TAIL, MEMBERS -> null;
         };
         if (chosen == null) chosen = members.reachable();
         if (chosen == null) chosen = members.current();

@@ -113,7 +113,7 @@ final class Queries {
     /// After an outage most nodes decline these while they load, and a gateway has only a few open.
     private static boolean holdsUpAnOpening(Open<?> query) {
         return query.question instanceof Question.Chain
-                ? query.route == Nodes.Route.ARCHIVES
+                ? query.route != Nodes.Route.MEMBERS
                 : query.question instanceof Question.Head && query.route == Nodes.Route.MEMBERS;
     }
 
@@ -157,7 +157,7 @@ final class Queries {
     /// A page of history is large, and a node holds a question about the feed until there is news. Balances and pages
     /// come in numbers that can overload a node, so each silence doubles the time before they are asked again.
     private long patienceNanos(Open<?> query) {
-        boolean isPage = query.route == Nodes.Route.ARCHIVES;
+        boolean isPage = query.route == Nodes.Route.ARCHIVES || query.route == Nodes.Route.TAIL;
         boolean isSlow = isPage || query.question instanceof Question.Feed;
         boolean isMany =
                 (isPage && query.question instanceof Question.Chain) || query.question instanceof Question.Balance;

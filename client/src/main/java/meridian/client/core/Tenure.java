@@ -201,6 +201,11 @@ final class Tenure implements BankChain.Listener {
     }
 
     @Override
+    public boolean isOpening() {
+        return state == OPENING;
+    }
+
+    @Override
     public void pulled(Link link, Certificate<Commit> certificate) {
         if (!isLive()) return;
         Parcel parcel = outbox.inFlight(link.batch().hash());
