@@ -132,6 +132,10 @@ final class Nodes {
         slowNanos.put(peer, loop.nanoTime());
     }
 
+    void forgiveSlowness() {
+        slowNanos.clear();
+    }
+
     /// Whether some member has never been connected, and may be about to be. Each node prolongs this once at most.
     boolean areMembersConnecting() {
         return loop.nanoTime() - lastArrivalNanos < CONNECTING_NANOS && !everConnected.containsAll(members.peers);

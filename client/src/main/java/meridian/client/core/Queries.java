@@ -126,6 +126,12 @@ final class Queries {
     private void attempt(Open<?> query) {
         if (query.asked != null) nodes.leave(query.asked);
         Peer.Node peer = nodes.pick(query.route, query.attempts);
+        if (query.declined && peer.equals(query.asked) && nodes.members().contains(peer)) {
+            // All the others were slow, which is still better than a no.
+            nodes.forgiveSlowness();
+            nodes.leave(peer);
+            peer = nodes.pick(query.route, query.attempts);
+        }
         int attempts = ++query.attempts;
         long id = query.id;
         query.asked = peer;

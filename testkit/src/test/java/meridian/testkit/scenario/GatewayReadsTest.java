@@ -88,6 +88,40 @@ class GatewayReadsTest {
     }
 
     @Test
+    void aMemberThatOnlySaysNoDoesNotKeepAReadFromThoseThatWereSlow() {
+        SimNode naysayer = consortium.members().getLast();
+        consortium.awaitCertificate(alice.pay(bob, 10));
+        consortium
+                .network()
+                .alter(envelope -> envelope.message() instanceof ClientMessage.Reply reply && envelope.isFrom(naysayer)
+                        ? List.of(new ClientMessage.Unavailable(reply.id()))
+                        : List.of(envelope.message()));
+        var silence = consortium
+                .network()
+                .drop(envelope -> envelope.carries(ClientMessage.Query.class) && !envelope.isTo(naysayer));
+        var read = bank.gateway().balance(alice.id(), 0);
+        consortium.runFor(ofMillis(1200));
+        silence.end();
+
+        consortium.within(ofMillis(900)).await("the read", read::isDone);
+        assertEquals(90, read.join().state().orElseThrow().balance());
+    }
+
+    @Test
+    void aRestartedGatewayOpensWithoutWaitingForSilentFollowers() {
+        for (int i = 0; i < 5; i++) consortium.awaitCertificate(alice.pay(bob, 1));
+        consortium
+                .network()
+                .drop(envelope -> envelope.carries(ClientMessage.Query.class)
+                        && consortium.members().stream().noneMatch(envelope::isTo));
+        bank.gateway().wipe();
+        bank.gateway().start();
+
+        consortium.within(ofMillis(400)).awaitCertificate(alice.pay(bob, 1));
+        assertEquals(94, balanceOfAlice());
+    }
+
+    @Test
     void aMemberThatWasReportedGoneIsAskedAgainOnceItIsHeard() {
         SimNode onlyServer = consortium.members().getLast();
         consortium.awaitCertificate(alice.pay(bob, 10));
