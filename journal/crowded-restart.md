@@ -110,4 +110,55 @@ the quorum needs both seats.
 **It was not enough.** The next two blackouts of that run took 13.2 and 13.9 s, where `f49c4eb` had taken 9.4 and 10.6. By then the
 ledger made 40 blocks a second and not 130. Either the machines had become slower, as others did in that hour, or two seats
 on one machine cannot afford a snapshot each every 8 s. We could not tell which. [The fault runs](../docs/chaos.md#results) have the rest.
-Untried: telling the ledger which nodes share a machine, so that swaps keep seats apart, and one process for a host's gateways.
+The ledger now [keeps seats apart](seat-placement.md) where it can. It cannot while a host is down and every other has a seat.
+
+## The slow disk
+
+On one imitated host, a cap of 18 MiB/s gave 35 s, and a bare quorum 13 to 14. A disk knows no priorities, so since `0e1baa1` a node
+that is still loading while the ledger runs reads nothing until its host's gateways have opened. Gateways put off their id filter and
+merges, and members their first snapshot. A second start-up cache with linked classes gained 8%, and we dropped it. A review found that
+a gateway which never opened held up every later start on its host; its claim now ends after 15 s.
+
+## Four cores
+
+[Hosts made of one machine](fault-run.md) have half the cores, and are four fifths busy before any fault. The drill failed there,
+so we kept its hosts and callers running and cut the power again and again, 20 to 30 s apart, sampling every thread. The machine's
+speed drifted by a quarter within minutes: the same flags gave 7.5 s and later 12.5. Only large steps below mean anything.
+
+| Step | Last bank, s |
+|---|---|
+| `b2e846a` | 12.6, 13.6 |
+| Gateways use the serial collector | 10.9, 10.6, 10.3, 11.9, 12.3, 12.1 |
+| The same without the optimising compiler | 10.9, 11.1 |
+| Gateways use G1 | 12.0, 12.7, 11.3, 12.6 |
+| G1, nodes with no seat start last, and a query moves on when its node is gone | 9.6, 10.0, 10.2; with two seats on a host, 9.4 |
+| The same with less inlining; later quick compiling; both, which is `396ae54` | 8.2, 8.7; 7.8, 9.0; 9.2, 7.5, 12.5 |
+| `396ae54` with one disk at 18 MiB/s | 10.5 |
+| `396ae54` with two seats on a host | 11.8, 12.0 |
+| Opening gateways ask only members, with two seats on one host; on two | 10.4; 15.7 |
+
+**Niceness did almost nothing.** On this kernel a standby whose session had a niceness of 19 still took 26 to 54% of a core,
+where a gateway at 0 took 55 to 70. We did not find out why. It cost 3 of a host's first 37 CPU-seconds, so the start command now holds
+such a node back. The price is 9 s if its label is stale and the quorum needs it, which takes an outage in the middle of a swap and two
+more members missing.
+
+**The collector** was chosen for memory more than for time. Generational Shenandoah filled each gateway's 2.8 GB at 2,000
+transfers a second, and thirty of them exhausted the machine. Under G1 they held 430 to 490 MB. The serial collector was perhaps
+quicker, but its median pause on these hosts was 95 ms against 13.
+
+**A gateway's start has no single cost.** Of its CPU, the quick compiler took a quarter, the main thread a fifth, HTTP an
+eighth, and native libraries and its own loop a tenth each. The compiler's flags made gateways listen about 8% sooner, relative to the members
+of the same run. We expected checking every old committee's keys to matter, and 90 keys took 50 ms.
+
+**These trials flattered the result.** They said 9 to 10 s, and the unchanged drill then gave 11.7 to 16.3 and once 40.7, no better than
+before. It has two seats on some host at every blackout, and our trials mostly had none. Those two load slowly and give way, which leaves a bare
+quorum that needs the busiest hosts. We then logged every question of an opening gateway, and found two faults of its own:
+
+- Its last seconds of history take two pages, since a node searches 8 MB of blocks for each. Every page went first to a standby, which was not up
+  or not current. Each one tried cost a handshake, and a silent one half a second and then a whole. It now asks the members, and the last gateway
+  wrote 1.8 s after the last one listened, where it had taken 3.5 to 3.8 (one run against two).
+- While there was no quorum, every member had timed out and was avoided for 2 s, except one that was still loading and so said no at once.
+  The gateway asked that one twenty times a second while the others were ready. A no from the only quick member now forgives the rest.
+
+Not tried: one process for a host's gateways, native libraries unpacked in advance (about 5%), and a start command that takes less than its second.
+Replay on a host with two seats takes five times as long as with one, and not twice. We suspect the starved optimising compiler.

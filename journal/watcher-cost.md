@@ -113,7 +113,16 @@ they need 0.35 each, and fit. The [manual](../docs/accountability.md#all-nodes-o
 In the first run on each machine, members and standbys peaked near 2 GB each, which is what passes 48 GB. Three runs at
 `f49c4eb` on the Zen 3 had `-XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=3`, so that G1 grows in small
 steps. They took 42.1, 41.3 and 40.4 GB, with a p99 of 64 ms (the first run, which lost a core to other tenants), 50.3 and
-48.1. It is not a default: its effect on a crowded restart, when a heap must grow quickly, was not measured.
+48.1. It became the default after runs in turn on one Zen 3, three each:
+
+| Build | Worst bank's p99, ms | Memory, GB | Audit lag at the end, s |
+|---|---|---|---|
+| `c079423` | 56, 45, 47 | 51.5, 43.2, 43.9 | 50, 26, 17 |
+| `b2e846a`, with small steps | 47, 44, 48 | 41.0, 40.9, 40.8 | 36, 22, 31 |
+| The same on another machine, losing 5.5, 0.4 and 0.4 cores | 132, 55, 50 | 41.4, 40.4, 40.6 | 64, 47, 43 |
+| In turn with it, `396ae54`, whose gateways use G1, losing 1.4, 0 and 0 | 64, 46, 47 | 40.0, 40.7, 40.8 | 54, 33, 35 |
+
+The last two rows show only that G1 in the gateways costs this case nothing that we could see.
 
 Not tried: a standby hashes the state after each round of blocks, which is a third of its CPU, though it need do so only
 for a read.
