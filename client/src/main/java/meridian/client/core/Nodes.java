@@ -31,7 +31,8 @@ final class Nodes {
         /// one, so that a node that trickles history holds up only its share.
         ARCHIVES,
         /// The last seconds of history, when callers wait for them. Members are connected already, and after an outage
-        /// they are back first.
+        /// they are back first. They may all have pruned a quiet bank's tail, so after one round the archives
+        /// are asked too.
         TAIL,
         /// They hear of a block first.
         MEMBERS
@@ -105,6 +106,7 @@ final class Nodes {
 
     /// Attempts count from 0.
     Peer.Node pick(Route route, int attempt) {
+        if (route == Route.TAIL && attempt >= members.peers.size()) return pick(Route.ARCHIVES, attempt);
         Peer.Node chosen = switch (route) {
             case FOLLOWERS -> follower(attempt % 3);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
