@@ -195,6 +195,9 @@ opening before it can do so.
 A later review found the first fixes for seeds 8750 and 10307 too generous. They let a writer stand down any number of times for no
 reason, and no longer made nodes catch up under wrong clocks. The table shows what they are now.
 
+Seed 3563 was a mistake of the plot too. A suspension took effect just before the worst day, and the plot handed that bank's report to
+the ceremony, which refused it and named the bank. The plot now leaves such a bank out, as the manual tells operators to.
+
 ## Found by fuzzing
 
 | Input | Was | Now |

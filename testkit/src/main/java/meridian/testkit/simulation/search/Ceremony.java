@@ -51,7 +51,12 @@ public final class Ceremony {
     /// old blocks went with the disks, since a gateway may need them to open.
     public boolean hold() {
         consortium.banks().forEach(bank -> bank.gateways().forEach(Host::kill));
-        List<Report.Signed> reports = roster.banks().stream().map(this::report).toList();
+        List<Report.Signed> reports = new ArrayList<>();
+        for (Bank bank : roster.banks()) {
+            Report.Signed report = report(bank);
+            // The plan refuses a suspended bank's word, and names it so that it can be left out.
+            if (!bank.suspended()) reports.add(report);
+        }
         nodes().forEach(Host::start);
         consortium.runFor(BETWEEN_STEPS);
 
@@ -112,6 +117,7 @@ public final class Ceremony {
     /// Returns the blocks that the restart adds to this node's chain.
     private List<Block> finish(SimNode node, Plan plan) {
         var approvals = roster.banks().stream()
+                .filter(bank -> !bank.suspended())
                 .map(bank -> approval(plan.order(), bank))
                 .toList();
         EpochChain chain = founding.extend(plan.handovers())
