@@ -157,7 +157,8 @@ quorum that needs the busiest hosts. We then logged every question of an opening
 - Its last seconds of history take two pages, since a node searches 8 MB of blocks for each. Every page went first to a standby, which was not up
   or not current. Each one tried cost a handshake, and a silent one half a second and then a whole. It now asks the members, and the last gateway
   wrote 1.8 s after the last one listened, where it had taken 3.5 to 3.8 (one run against two). Asking members alone was wrong,
-  as `RetentionTest` showed: they may all have pruned a quiet bank's tail. After one round the archives are asked too.
+  as `RetentionTest` showed: they may all have pruned a quiet bank's tail. After four attempts the archives are asked too. A review then found that the
+  gateway stayed with one member, which could have trickled a batch each half second. Members now take turns.
 - While there was no quorum, every member had timed out and was avoided for 2 s, except one that was still loading and so said no at once.
   The gateway asked that one twenty times a second while the others were ready. A no from the only quick member now forgives the rest.
 

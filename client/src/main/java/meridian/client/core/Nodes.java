@@ -23,6 +23,8 @@ final class Nodes {
     /// A member that is not connected this long after the last one that was is taken to be down.
     private static final long CONNECTING_NANOS = 300_000_000;
 
+    private static final int TAIL_ATTEMPTS = 4;
+
     enum Route {
         /// A standby, since members are busy with payments and watchers hear of a block last. Every third attempt goes
         /// to a member in case all followers lag, and the one before it to any follower.
@@ -31,8 +33,8 @@ final class Nodes {
         /// one, so that a node that trickles history holds up only its share.
         ARCHIVES,
         /// The last seconds of history, when callers wait for them. Members are connected already, and after an outage
-        /// they are back first. They may all have pruned a quiet bank's tail, so after one round the archives
-        /// are asked too.
+        /// they are back first. They may all have pruned a quiet bank's tail, so after a few attempts the
+        /// archives are asked too. Members take turns, as archives do.
         TAIL,
         /// They hear of a block first.
         MEMBERS
@@ -106,7 +108,7 @@ final class Nodes {
 
     /// Attempts count from 0.
     Peer.Node pick(Route route, int attempt) {
-        if (route == Route.TAIL && attempt >= members.peers.size()) return pick(Route.ARCHIVES, attempt);
+        if (route == Route.TAIL && attempt >= TAIL_ATTEMPTS) return pick(Route.ARCHIVES, attempt);
         Peer.Node chosen = switch (route) {
             case FOLLOWERS -> follower(attempt % 3);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
@@ -114,7 +116,7 @@ final class Nodes {
         };
         if (chosen == null) chosen = members.reachable();
         if (chosen == null) chosen = members.current();
-        if (route == Route.ARCHIVES) leave(chosen);
+        if (route == Route.ARCHIVES || route == Route.TAIL) leave(chosen);
         return chosen;
     }
 

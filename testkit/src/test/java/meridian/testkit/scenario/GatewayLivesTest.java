@@ -178,6 +178,26 @@ class GatewayLivesTest {
     }
 
     @Test
+    void noOneMemberSetsThePaceOfAnOpening() {
+        for (int burst = 0; burst < 10; burst++) {
+            var transfers = Stream.generate(() -> new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 5000));
+            consortium.awaitCertificate(
+                    bank.submit(transfers.limit(8000).toList()).getLast());
+        }
+        var servers = new ArrayList<String>();
+        consortium.network().alter(envelope -> {
+            if (envelope.message() instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Chain)
+                servers.add(envelope.from());
+            return List.of(envelope.message());
+        });
+        bank.gateway().wipe();
+        bank.gateway().start();
+        consortium.awaitService();
+
+        assertTrue(servers.stream().distinct().count() >= 3, () -> "the pages came from " + servers);
+    }
+
+    @Test
     void callersKeepWaitingThroughARebuildAndAreAnsweredAsFirstAttempts() {
         var payments = new ArrayList<Payment>();
         for (int i = 0; i < 20; i++) {
