@@ -162,5 +162,8 @@ quorum that needs the busiest hosts. We then logged every question of an opening
 - While there was no quorum, every member had timed out and was avoided for 2 s, except one that was still loading and so said no at once.
   The gateway asked that one twenty times a second while the others were ready. A no from the only quick member now forgives the rest.
 
+The drill on `3e534f7`, with both fixes, still missed at every blackout: 12.4, 14.0, 15.6, 20.8, 13.6 and 15.1 s. So we cannot show that they
+shortened it.
+
 Not tried: one process for a host's gateways, native libraries unpacked in advance (about 5%), and a start command that takes less than its second.
 Replay on a host with two seats takes five times as long as with one, and not twice. We suspect the starved optimising compiler.
