@@ -191,9 +191,20 @@ first attempt went from about 0.1 s to 0.2 to 1.0 s.
 
 The drill was repeated once, unchanged, on 396ae54. By then a gateway beside a member had a small G1 heap and compiled less, a
 question moved on as soon as its node was gone, and a host's seatless nodes started after its gateways. **It failed again.**
-[The manual](../docs/chaos.md#results) has the waits. Nothing was done by hand. All 51 outages and 28 conditions were dealt,
+Nothing was done by hand. All 51 outages and 28 conditions were dealt,
 all 54 disks that lost power lost the write made just before, and each of the six wiped or rolled-back members logged that
-it was fenced.
+it was fenced. The ledger ended with 91,464,252 transfers and cancels.
+
+| Fault | Last bank's wait after the start command or the healing, s |
+|---|---|
+| Power loss on all seven hosts | **11.7, 16.3, 14.5, 14.4, 40.7, 14.5** |
+| Power loss on one member's host, for the banks whose gateways are there | 8.0, 7.3, 8.5, **10.8**, 9.5, 7.6, 6.5, 7.7, 8.1 |
+| A bare quorum returns after a kill; after a pause | 9.5; 2.6, 0.8 |
+| A gateway is killed | 5.5, 9.7, **10.6** |
+| Partitions, 12 times | 2.6 at most |
+| One or two members are killed, paused, wiped or rolled back, or the watchers lose power, 18 times | 0.3 at most |
+
+A wiped gateway was healthy after 14, 43 and 111 s, and one that was rolled back after 8, 8 and 14.
 
 | Promise | Checks | Broken |
 |---|---|---|
@@ -239,6 +250,55 @@ cause. No profile was taken. In the 40.7 s, host 4 was up to a quarter idle whil
 
 **The load** was 30,100 to 59,900 a second in two-minute periods. The last wiped gateway's rebuild put the final seven outages
 about 100 s late.
+
+## A third time
+
+The drill was repeated once more, unchanged, on 3e534f7. By then an opening gateway asked the members for its last batches, and
+went back to slow members when the only quick one said no. **It failed again.** [The manual](../docs/chaos.md#results) has the
+waits. Nothing was done by hand, and all 51 outages and 28 conditions were dealt. All 54 disks that lost power lost the write made
+just before, and each of the six wiped or rolled-back members logged that it was fenced.
+
+| Promise | Checks | Broken |
+|---|---|---|
+| `NOT_LOST`, `NOT_REORDERED`, `NOT_REPEATED` | 182,273,202; 174,391,409; 94,984,189 | 0 |
+| `ONE_ORDER`, `NO_OVERDRAFT` | 14,854; 102,185,837 | 0 |
+| `READS_ADVANCE`, `READS_TRUE` | 252,920; 328,828 | 0 |
+| `REFUSED_STAYS_OUT`, `REFUSES_WITHOUT_QUORUM` | 10,957,534; 23,360 | 0 |
+| `RULES_KEPT`, `FEED_WHOLE`, `RECOVERS` | 19,904; 238; 3 | 0 |
+| `SERVICE_RESUMES`, for each bank's gap of a second or more | 1,018 | **150** |
+
+No node offered a proof, and the logs held none of 168 keys and tokens. A separate script over the events also found no read that
+went back.
+
+| | 396ae54 | 3e534f7 |
+|---|---|---|
+| Episodes over 10 s | 8 | 9 |
+| Total power losses over 10 s, their median and the worst | 6 of 6, 14.5 s, 40.7 s | 6 of 6, 14.5 s, 20.8 s |
+| Power losses on one host over 10 s, and their median | 1 of 9, 8.0 s | 1 of 9, 8.4 s |
+| The worst wait after a partition heals | 2.6 s | 5.2 s |
+| Transfers first sent, and the run's length | 94,962,587 in 1,880 s | 91,954,171 in 1,886 s |
+
+So **the drill shows no gain from these changes**. The worst wait halved, but the seats lay differently: this time the disk at
+18 MiB/s never had two.
+
+| At, s | Fault | Wait, s | What the logs show, counted from the start command |
+|---|---|---|---|
+| 211 | Total power loss, capped disks | 12.4 | Five members sat by 7.2, and host 5's two at 18 and 20. The last gateway, on host 2, listened at 8.2 and wrote at 12.0 |
+| 574 | Total power loss | 14.0 | Five sat by 6.6. Host 2 had two seats, and its last gateway listened at 8.3 and wrote at 13.4 |
+| 945 | Total power loss, capped disks | 15.6 | Five sat by 7.3, and host 4's two not before 21. The last gateway, on host 2, listened at 7.2 and wrote at 14.7 |
+| 1,042 | Total power loss, with 2.9% loss in a site | 20.8 | Hosts 4 and 6 had two seats each, and the quorum needed two of the four. Those had loaded by 6.4, and replayed at most 262 blocks until 14.0. Gateways wrote at 16.2 to 18.3 |
+| 1,447 | Total power loss, capped disks | 13.6 | Five sat by 6.7. Host 2 had two seats at 62 MiB/s, and its last gateway listened at 9.4 and wrote at 12.6 |
+| 1,713 | Total power loss | 15.1 | Five sat by 8.2, and host 7's two at 16 and 21. No gateway wrote before 11.2, and the last at 14.0 |
+| 250 | A bare quorum returns after a kill | 10.2 | The fifth member sat at 8.1, and the first bank was served at 8.9 |
+| 530 | Power loss on host 1 | 10.4 | The ledger ran. The last gateway listened at 5.3 and wrote at 9.6 |
+| 669 | A killed gateway | 12.7 | Its log was not examined |
+
+CPU use was not sampled in this run. The load was 24,200 to 59,900 a second in two-minute periods. One bank also waited 7.9 s
+during the one-way partition at 631 s, although its gateway was outside the deaf site.
+
+**Found by reading, and not reproduced.** On 3e534f7 an opening gateway stays with one member for as long as it answers. A liar
+that sends one true batch every half second could so hold it up for minutes. No node lies in this drill. Since 508790e
+the members take turns.
 
 ## A hostile bank on real processes
 
