@@ -37,8 +37,9 @@ const bankSchema = z.strictObject({
 });
 
 const genesisSchema = z.strictObject({
-  format: z.literal("meridian-genesis/1"),
+  format: z.enum(["meridian-genesis/1", "meridian-genesis/2"]),
   hash: hexOf(32),
+  rules_version: unsignedOf(16n).optional(),
   currency: z.string(),
   decimals: unsignedOf(8n),
   opening: z.strictObject({ accounts: u64, supply_minor_units: u64, digest: hexOf(32) }),
@@ -50,7 +51,11 @@ const genesisSchema = z.strictObject({
 export function parseGenesis(json: string): Genesis {
   const file = shaped(genesisSchema, parseJson(json));
   const banks = file.banks.toSorted((a, b) => (a.name < b.name ? -1 : 1));
-  const hash = hashUnder("genesis/1", encodeGenesis({ ...file, banks }));
+  const rules = file.rules_version;
+  check((rules === undefined) === (file.format === "meridian-genesis/1"), "rules_version does not fit the format");
+  const content = encodeGenesis({ ...file, banks });
+  const hash =
+    rules === undefined ? hashUnder("genesis/1", content) : hashUnder("genesis/2", join(unsigned(2, rules), content));
   check(hash.equals(file.hash), "the genesis does not match its hash");
   return {
     hash,

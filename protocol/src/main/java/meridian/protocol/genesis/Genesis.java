@@ -28,9 +28,16 @@ import meridian.protocol.wire.Writer;
 public final class Genesis implements Writable {
     public static final long FIRST_EPOCH = 1;
     public static final int MAX_DECIMALS = 8;
-    private static final String FORMAT = "meridian-genesis/1";
+    /// The version of the rules on which a new ledger is founded.
+    public static final int LATEST_RULES = 2;
+
+    private static final String FORMAT = "meridian-genesis/2";
+    /// Names no version of the rules, and so founds a ledger on the first.
+    private static final String FIRST_FORMAT = "meridian-genesis/1";
+
     private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
 
+    private final int rulesVersion;
     private final String currency;
     private final int decimals;
     private final OpeningState opening;
@@ -41,6 +48,7 @@ public final class Genesis implements Writable {
     /// Banks take their indexes, and core nodes their seats, in the order of the banks' names. So everyone who
     /// holds the same descriptions builds the same genesis, in whatever order they came.
     public Genesis(
+            int rulesVersion,
             String currency,
             int decimals,
             OpeningState opening,
@@ -48,12 +56,13 @@ public final class Genesis implements Writable {
             List<BankDescription> founders) {
         require(CURRENCY.matcher(currency).matches(), "a currency is three capitals, such as EUR");
         require(decimals >= 0 && decimals <= MAX_DECIMALS, "a currency has 0 to " + MAX_DECIMALS + " decimals");
+        this.rulesVersion = rulesVersion;
         this.currency = currency;
         this.decimals = decimals;
         this.opening = opening;
         this.founders = inIndexOrder(founders);
         this.roster = foundingRoster(this.founders, parameters);
-        this.hash = Sha256.of("genesis/1", this);
+        this.hash = Sha256.of(rulesVersion == 1 ? "genesis/1" : "genesis/2", this);
     }
 
     /// Builds the genesis in a ceremony, checking every signature and key.
@@ -65,7 +74,7 @@ public final class Genesis implements Writable {
             List<SignedDescription> banks,
             SignatureScheme scheme) {
         var founders = banks.stream().map(bank -> bank.verified(scheme)).toList();
-        var genesis = new Genesis(currency, decimals, opening, parameters, founders);
+        var genesis = new Genesis(LATEST_RULES, currency, decimals, opening, parameters, founders);
         genesis.roster.keys().forEach(key -> require(scheme.isValidKey(key), key + " is not a usable key"));
         return genesis;
     }
@@ -83,6 +92,11 @@ public final class Genesis implements Writable {
 
     public SigningDomain domain(SignatureScheme scheme) {
         return new SigningDomain(hash, scheme);
+    }
+
+    /// The version of the rules from height 0, until governance switches it.
+    public int rulesVersion() {
+        return rulesVersion;
     }
 
     public String currency() {
@@ -108,17 +122,22 @@ public final class Genesis implements Writable {
 
     @Override
     public void write(Writer out) {
+        if (rulesVersion > 1) out.u16(rulesVersion);
         out.text(currency).u8(decimals).put(opening).put(roster.parameters()).list(founders);
     }
 
     public static Genesis fromJson(byte[] bytes) {
         var json = Json.parse(bytes);
-        Json.requireFormat(json, FORMAT);
-        Json.allowOnly(json, "format", "hash", "currency", "decimals", "opening", "parameters", "banks");
+        boolean first = FIRST_FORMAT.equals(json.path("format").stringValue(""));
+        if (!first) Json.requireFormat(json, FORMAT);
+        require(!first || !json.has("rules_version"), "unknown field 'rules_version'");
+        Json.allowOnly(
+                json, "format", "hash", "rules_version", "currency", "decimals", "opening", "parameters", "banks");
         var set = Json.child(json, "parameters");
         var parameters = new TreeMap<String, Long>();
         set.propertyNames().forEach(name -> parameters.put(name, Json.integer(set, name)));
         var genesis = new Genesis(
+                first ? 1 : Json.integer(json, "rules_version", 2, 0xffff),
                 Json.text(json, "currency"),
                 Json.integer(json, "decimals", 0, MAX_DECIMALS),
                 OpeningState.fromJson(Json.child(json, "opening")),
@@ -131,7 +150,10 @@ public final class Genesis implements Writable {
     }
 
     public byte[] toJson() {
-        var json = Json.object().put("format", FORMAT).put("hash", hash.toString());
+        var json = Json.object()
+                .put("format", rulesVersion == 1 ? FIRST_FORMAT : FORMAT)
+                .put("hash", hash.toString());
+        if (rulesVersion > 1) json.put("rules_version", rulesVersion);
         json.put("currency", currency).put("decimals", decimals).set("opening", opening.toJson());
         var parameters = json.putObject("parameters");
         roster.parameters().values().forEach(parameters::put);

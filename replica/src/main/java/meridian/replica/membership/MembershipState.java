@@ -35,10 +35,7 @@ public final class MembershipState implements Writable {
     }
 
     public static MembershipState of(Genesis genesis, SignatureScheme scheme) {
-        return new MembershipState(
-                genesis.domain(scheme),
-                genesis.roster(),
-                Records.founding(genesis.roster().committee()));
+        return new MembershipState(genesis.domain(scheme), genesis.roster(), Records.founding(genesis));
     }
 
     /// The state after a block's acts, which is this very instance if none took effect. An act that is refused

@@ -2,8 +2,8 @@ package meridian.replica.membership;
 
 import java.util.List;
 import meridian.protocol.act.Enactment;
-import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -23,8 +23,13 @@ record Records(
         implements Writable {
     static final int MAX_ENACTMENTS = 4096;
 
-    static Records founding(Committee committee) {
-        return new Records(committee.members(), Deadlines.NONE, Deadlines.NONE, RulesVersion.FOUNDING, List.of());
+    static Records founding(Genesis genesis) {
+        return new Records(
+                genesis.roster().committee().members(),
+                Deadlines.NONE,
+                Deadlines.NONE,
+                RulesVersion.founding(genesis),
+                List.of());
     }
 
     static Records read(Reader in) {

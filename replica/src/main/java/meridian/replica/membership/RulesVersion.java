@@ -3,6 +3,7 @@ package meridian.replica.membership;
 import static meridian.protocol.wire.MalformedException.require;
 
 import meridian.protocol.act.Change;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -10,9 +11,7 @@ import meridian.protocol.wire.Writer;
 /// Which version of the execution rules holds at which height: `before` below `fromHeight`, and `version` from there.
 public record RulesVersion(int before, int version, long fromHeight) implements Writable {
     /// The highest version that this build can execute.
-    public static final int KNOWN = 1;
-
-    static final RulesVersion FOUNDING = new RulesVersion(1, 1, 0);
+    public static final int KNOWN = Genesis.LATEST_RULES;
 
     /// Stops execution, and so all signing, where going on would mean guessing at the rules.
     public static final class UnknownException extends IllegalStateException {
@@ -20,6 +19,10 @@ public record RulesVersion(int before, int version, long fromHeight) implements 
             super("height " + height + " needs version " + version + " of the rules, and this build knows only up to "
                     + KNOWN + ": upgrade it");
         }
+    }
+
+    static RulesVersion founding(Genesis genesis) {
+        return new RulesVersion(genesis.rulesVersion(), genesis.rulesVersion(), 0);
     }
 
     public int at(long height) {

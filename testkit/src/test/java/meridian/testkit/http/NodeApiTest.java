@@ -180,7 +180,8 @@ class NodeApiTest {
 
         ledger.stop(WATCHER);
         try {
-            var other = new Genesis("USD", 2, ours.opening(), ours.roster().parameters(), ours.founders());
+            var other = new Genesis(
+                    ours.rulesVersion(), "USD", 2, ours.opening(), ours.roster().parameters(), ours.founders());
             assertEquals("wrong_genesis", refusalToStart(WATCHER, other));
         } finally {
             ledger.start(WATCHER);
