@@ -113,8 +113,8 @@ class CompatibilityTest {
         Path file = dir.resolve(name);
         String recorded = Files.readString(file, ISO_8859_1);
         Files.writeString(
-                file, recorded.replace("meridian-" + format, "meridian-" + format.replace('1', '2')), ISO_8859_1);
-        Launcher.run(words).failedWith("meridian-" + format);
+                file, recorded.replace("meridian-" + format, "meridian-" + format.replace('1', '9')), ISO_8859_1);
+        Launcher.run(words).failedWith("meridian-" + format.replace("1", ""));
 
         Files.writeString(file, recorded, ISO_8859_1);
         Result read = Launcher.run(words);
