@@ -1,0 +1,2 @@
+/// The two bounds on what a peer can cost: a [TokenBucket] for a rate, and a [Mailbox] for what may wait.
+package meridian.protocol.flow;
