@@ -1,12 +1,12 @@
 package meridian.replica.consensus;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
@@ -17,22 +17,22 @@ import meridian.replica.pool.Pooled;
 final class Lender {
     static final int ANCESTORS = 64;
     private static final long BYTES_PER_SECOND = 32 << 20;
+    private static final Duration BURST = Duration.ofMillis(200);
 
     private final Seat seat;
     private final BlockTree tree;
     private final BatchPool pool;
     private final Shortcuts shortcuts;
-    private final long[] lentBytes;
+    private final List<TokenBucket> allowances;
 
     Lender(Seat seat, BlockTree tree, BatchPool pool, Shortcuts shortcuts) {
         this.seat = seat;
         this.tree = tree;
         this.pool = pool;
         this.shortcuts = shortcuts;
-        this.lentBytes = new long[seat.committee().size()];
-        seat.every(
-                Duration.ofMillis(100),
-                () -> Arrays.setAll(lentBytes, to -> Math.max(0, lentBytes[to] - BYTES_PER_SECOND / 10)));
+        this.allowances = Stream.generate(() -> new TokenBucket(BYTES_PER_SECOND, BURST, seat.now()))
+                .limit(seat.committee().size())
+                .toList();
     }
 
     /// Sends the header and its ancestors, newest first, so that each vouches for the next.
@@ -68,8 +68,6 @@ final class Lender {
     }
 
     private boolean allows(int to, int bytes) {
-        if (lentBytes[to] > BYTES_PER_SECOND / 5) return false;
-        lentBytes[to] += bytes;
-        return true;
+        return allowances.get(to).tryTake(bytes, seat.now());
     }
 }

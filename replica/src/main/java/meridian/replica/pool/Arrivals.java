@@ -1,20 +1,20 @@
 package meridian.replica.pool;
 
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.flow.Mailbox;
+import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
 /// Checked batches on their way from the network's threads to the pool. Waking the ordering loop costs more than
 /// pooling a batch, so they wait here until that loop next needs them, unless it has said that it is waiting for one.
 public final class Arrivals {
     private static final int MAX_BYTES_PER_BANK = 2 * Limits.WINDOW_BYTES;
+    private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
     /// A batch's wait for its check, which counts for less as time passes.
     private record Delay(long nanos, long endedNanos) {
@@ -23,8 +23,7 @@ public final class Arrivals {
         }
     }
 
-    private final Queue<Pooled> queue = new ConcurrentLinkedQueue<>();
-    private final Map<Integer, AtomicInteger> queuedBytes = new ConcurrentHashMap<>();
+    private final Mailbox<Integer> mailbox;
     private final AtomicBoolean awaited = new AtomicBoolean();
     private final Consumer<Pooled> admit;
     private final Runnable wake;
@@ -32,18 +31,16 @@ public final class Arrivals {
 
     /// @param admit takes each batch, on the ordering loop
     /// @param wake is called on any thread, and must lead to [#collect]
-    public Arrivals(Consumer<Pooled> admit, Runnable wake) {
+    public Arrivals(Loop loop, Consumer<Pooled> admit, Runnable wake) {
+        this.mailbox = new Mailbox<>(loop, MAX_BYTES_PER_BANK, MAX_WAIT);
         this.admit = admit;
         this.wake = wake;
     }
 
     /// Safe on any thread.
     public void add(Pooled pooled) {
-        AtomicInteger bytes = bytesOf(pooled);
-        if (bytes.get() > MAX_BYTES_PER_BANK) return;
-        bytes.addAndGet(pooled.batch().sizeBytes());
-        queue.add(pooled);
-        wakeIfAwaited();
+        Batch batch = pooled.batch();
+        if (mailbox.add(batch.bank(), batch.sizeBytes(), () -> admit.accept(pooled))) wakeIfAwaited();
     }
 
     /// A batch had to queue for its check. Safe on any thread.
@@ -58,23 +55,16 @@ public final class Arrivals {
     }
 
     public void collect() {
-        for (Pooled next = queue.poll(); next != null; next = queue.poll()) {
-            bytesOf(next).addAndGet(-next.batch().sizeBytes());
-            admit.accept(next);
-        }
+        mailbox.runWaiting();
     }
 
     /// Asks to be woken, once, as soon as there is a batch to collect.
     public void awaitNext() {
         awaited.set(true);
-        if (!queue.isEmpty()) wakeIfAwaited();
+        if (!mailbox.isEmpty()) wakeIfAwaited();
     }
 
     private void wakeIfAwaited() {
         if (awaited.get() && awaited.compareAndSet(true, false)) wake.run();
-    }
-
-    private AtomicInteger bytesOf(Pooled pooled) {
-        return queuedBytes.computeIfAbsent(pooled.batch().bank(), _ -> new AtomicInteger());
     }
 }

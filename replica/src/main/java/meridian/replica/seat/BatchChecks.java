@@ -10,6 +10,8 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.flow.Mailbox;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.port.Loop;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.Pooled;
@@ -27,9 +29,20 @@ final class BatchChecks {
 
     private static final int REMEMBERED_BATCHES = Limits.WINDOW_BATCHES;
 
+    private static final int WASTED_CHECKS_PER_SECOND = 2000;
+    private static final Duration CREDIT =
+            Duration.ofSeconds(2L * Limits.WINDOW_BATCHES).dividedBy(WASTED_CHECKS_PER_SECOND);
+    private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+
     private static final class Stream {
         final AtomicLong arrivedNanos;
-        final CheckCredit credit;
+
+        /// The checks that the bank may have waiting or wasted. Each batch takes one, and gives it back once it is
+        /// pooled or proves to need none. So an honest bank is never held up, while rivals and spent batches
+        /// get a small share of one core.
+        final TokenBucket credit;
+
+        volatile long mutedUntilNanos;
 
         /// Picks the loop. The sequence would let a bank aim all its batches at one.
         final AtomicInteger queued = new AtomicInteger();
@@ -39,7 +52,12 @@ final class BatchChecks {
 
         Stream(long arrivedNanos) {
             this.arrivedNanos = new AtomicLong(arrivedNanos);
-            this.credit = new CheckCredit(arrivedNanos);
+            this.credit = new TokenBucket(WASTED_CHECKS_PER_SECOND, CREDIT, arrivedNanos);
+            this.mutedUntilNanos = arrivedNanos;
+        }
+
+        boolean isMuted(long nowNanos) {
+            return nowNanos - mutedUntilNanos < 0;
         }
 
         boolean remembers(Batch batch) {
@@ -58,6 +76,10 @@ final class BatchChecks {
     private final Platform platform;
     private final SigningDomain domain;
     private final Arrivals arrivals;
+
+    /// All the loops take from this one.
+    private final Mailbox<Integer> unchecked;
+
     private final Map<Integer, Stream> streams = new ConcurrentHashMap<>();
 
     /// @param arrivals takes each batch whose signature is valid, in any order
@@ -65,6 +87,7 @@ final class BatchChecks {
         this.platform = platform;
         this.domain = domain;
         this.arrivals = arrivals;
+        this.unchecked = new Mailbox<>(platform.loop("checks-0"), 2L * Limits.WINDOW_BYTES, MAX_WAIT);
     }
 
     /// The batch's bank is in the roster.
@@ -72,24 +95,27 @@ final class BatchChecks {
         Batch batch = pooled.batch();
         long nowNanos = pooled.arrivedNanos();
         Stream stream = streams.computeIfAbsent(batch.bank(), _ -> new Stream(nowNanos - STREAM_GAP_NANOS));
-        if (!stream.credit.tryTake(nowNanos)) return;
+        if (stream.isMuted(nowNanos) || !stream.credit.tryTake(1, nowNanos)) return;
         if (nowNanos - stream.arrivedNanos.getAndSet(nowNanos) >= STREAM_GAP_NANOS) {
             if (passes(batch, stream, nowNanos)) arrivals.add(pooled);
             return;
         }
         int run = stream.queued.getAndIncrement() / RUN_BATCHES;
         Loop loop = platform.loop("checks-" + Math.floorMod(run + batch.bank(), LOOPS));
-        loop.post(() -> {
+        Runnable check = () -> {
             if (!passes(batch, stream, loop.nanoTime())) return;
             arrivals.delayed(pooled.arrivedNanos(), loop.nanoTime());
             arrivals.add(pooled);
-        });
+        };
+        Runnable refund = () -> stream.credit.giveBack(1);
+        if (unchecked.add(batch.bank(), batch.sizeBytes(), check, refund)) loop.post(unchecked::runNext);
+        else refund.run();
     }
 
     /// The pool has taken a batch that came through [#check], so its check was not wasted.
     void pooled(Batch batch) {
         Stream stream = streams.get(batch.bank());
-        if (stream != null) stream.credit.giveBack();
+        if (stream != null) stream.credit.giveBack(1);
     }
 
     /// Checks any batch on the caller's thread.
@@ -102,13 +128,13 @@ final class BatchChecks {
     }
 
     private boolean passes(Batch batch, Stream stream, long nowNanos) {
-        if (stream.credit.isMuted(nowNanos)) return false;
+        if (stream.isMuted(nowNanos)) return false;
         if (stream.remembers(batch)) {
-            stream.credit.giveBack();
+            stream.credit.giveBack(1);
         } else if (batch.isSigned(domain)) {
             stream.remember(batch);
         } else {
-            stream.credit.mute(nowNanos);
+            stream.mutedUntilNanos = nowNanos + Intake.MUTE.toNanos();
             return false;
         }
         return true;

@@ -3,9 +3,9 @@ package meridian.replica.seat;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.Mailbox;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
     private static final int MAX_WAITING_BYTES = 16 << 20;
     private static final int VOTE_WEIGHT_BYTES = 16 << 10;
-    static final long MUTE_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+    static final Duration MUTE = Duration.ofSeconds(2);
 
     /// Receives on the ordering loop.
     interface Handler {
@@ -29,18 +30,17 @@ final class Intake {
     }
 
     private final Loop loop;
-
     private final BatchPool pool;
     private final BatchChecks checks;
     private final Handler handler;
-    private final Map<Peer.Node, AtomicInteger> waitingBytes = new ConcurrentHashMap<>();
+    private final Mailbox<Peer.Node> mailbox;
     private final Map<Peer.Node, Long> mutedNanos = new ConcurrentHashMap<>();
     private volatile @Nullable Roster roster;
 
     Intake(Loop loop, BatchPool pool, BatchChecks checks, Handler handler) {
         this.checks = checks;
         this.loop = loop;
-
+        this.mailbox = new Mailbox<>(loop, MAX_WAITING_BYTES, MAX_WAIT);
         this.pool = pool;
         this.handler = handler;
     }
@@ -68,9 +68,14 @@ final class Intake {
         int weight = message instanceof RelayedBatch(var batch)
                 ? Math.max(batch.sizeBytes(), VOTE_WEIGHT_BYTES / 4)
                 : VOTE_WEIGHT_BYTES;
-        post(from, weight, () -> {
+        mailbox.post(from, weight, () -> {
             if (!isMuted(from)) handler.message(from, message, arrivedNanos);
         });
+    }
+
+    /// Runs the task after the messages that this peer sent before.
+    void afterMessagesOf(Peer.Node peer, Runnable task) {
+        mailbox.post(peer, 0, task);
     }
 
     /// Ignores a peer for a while because it sent a forgery, which an honest one never does.
@@ -87,16 +92,6 @@ final class Intake {
 
     private boolean isMuted(Peer.Node peer) {
         Long since = mutedNanos.get(peer);
-        return since != null && loop.nanoTime() - since < MUTE_NANOS;
-    }
-
-    private void post(Peer.Node sender, int weight, Runnable task) {
-        AtomicInteger waiting = waitingBytes.computeIfAbsent(sender, _ -> new AtomicInteger());
-        if (waiting.get() > MAX_WAITING_BYTES) return;
-        waiting.addAndGet(weight);
-        loop.post(() -> {
-            waiting.addAndGet(-weight);
-            task.run();
-        });
+        return since != null && loop.nanoTime() - since < MUTE.toNanos();
     }
 }

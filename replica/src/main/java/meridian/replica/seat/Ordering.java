@@ -85,7 +85,7 @@ public final class Ordering implements Part {
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes());
         fence = new Fence(platform, loop, domain, self, journal, this::reconsiderSeat);
-        var arrivals = new Arrivals(this::admitChecked, () -> loop.post(this::advance));
+        var arrivals = new Arrivals(loop, this::admitChecked, () -> loop.post(this::advance));
         checks = new BatchChecks(platform, domain, arrivals);
         intake = new Intake(loop, batches, checks, this::handle);
         router = new Router(platform.network(), execution);
@@ -126,7 +126,7 @@ public final class Ordering implements Part {
     @Override
     public void disconnected(Peer peer) {
         if (!(peer instanceof Peer.Node node)) return;
-        loop.post(() -> {
+        intake.afterMessagesOf(node, () -> {
             around.health().disconnected(node);
             if (term != null) term.consensus().disconnected(node);
         });
