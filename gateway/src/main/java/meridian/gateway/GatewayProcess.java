@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,9 @@ import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.GatewaySettings.HostedBank;
+import meridian.gateway.access.Grant;
 import meridian.gateway.api.Api;
+import meridian.gateway.api.Caller;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
@@ -73,12 +76,9 @@ public final class GatewayProcess implements AutoCloseable {
             throw new StartupException("restart_pending", "finish the restart ceremony first");
         }
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
-        var tokens = new LinkedHashMap<Token, HostedBank>();
+        Map<Grant, Token> tokens = readTokens(settings);
         for (HostedBank bank : settings.banks()) {
             configs.put(bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick())));
-            if (tokens.put(Token.read(bank.tokenFile()), bank) != null) {
-                throw new StartupException("shared_token", bank.bank() + " has the same token as another bank");
-            }
         }
         DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), known);
         var metrics = new Metrics(data);
@@ -92,13 +92,29 @@ public final class GatewayProcess implements AutoCloseable {
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> opening.put(bank, openers.submit(() -> host.open(config))));
         }
-        var byToken = new LinkedHashMap<Token, Tenant>();
-        tokens.forEach((token, bank) ->
-                byToken.put(token, admit(bank, opened(requireNonNull(opening.get(bank))), directory, metrics)));
+        var byToken = new LinkedHashMap<Token, Caller>();
+        opening.forEach((bank, hosted) -> {
+            Tenant tenant = admit(bank, opened(hosted), directory, metrics);
+            for (Grant grant : bank.grants()) byToken.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
+        });
         api.serve(byToken);
         LOG.log(
                 Level.INFO,
                 "serving " + tenants.keySet() + " on " + settings.http().listen());
+    }
+
+    private static Map<Grant, Token> readTokens(GatewaySettings settings) {
+        var tokens = new HashMap<Grant, Token>();
+        for (HostedBank bank : settings.banks()) {
+            for (Grant grant : bank.grants()) {
+                Token token = Token.read(grant.file());
+                if (tokens.containsValue(token)) {
+                    throw new StartupException("shared_token", grant.file() + " holds a token that is listed already");
+                }
+                tokens.put(grant, token);
+            }
+        }
+        return tokens;
     }
 
     private static HostedGateway opened(Future<HostedGateway> finished) {

@@ -3,6 +3,8 @@ package meridian.gateway;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import meridian.gateway.access.Grant;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
@@ -19,35 +21,66 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param batchTick see [meridian.client.ClientSettings#batchTick]
 public record GatewaySettings(
         String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks, Duration batchTick) {
-    private static final String FORMAT = "meridian-gateway/1";
+    public static final String FORMAT = "meridian-gateway/2";
+
+    /// It had no `tokens`, and is read as it is.
+    public static final String FIRST_FORMAT = "meridian-gateway/1";
+
+    private static final int MAX_TOKENS = 64;
     private static final int MAX_TICK_MILLIS = 250;
 
     /// One bank that the process acts for.
     ///
     /// @param gatewayKey identifies the gateway to the nodes
+    /// @param tokenFile holds the token for payments
+    /// @param tokens the bank's further tokens
     /// @param spare follows the bank's chain without writing, until it is told to take over
-    public record HostedBank(String bank, Path paymentKey, Path gatewayKey, Path tokenFile, boolean spare) {
+    public record HostedBank(
+            String bank, Path paymentKey, Path gatewayKey, Path tokenFile, List<Grant> tokens, boolean spare) {
         public HostedBank {
             Names.checkBank(bank);
+            tokens = List.copyOf(tokens);
+            MalformedException.require(
+                    grants(tokenFile, tokens).stream()
+                                    .map(Grant::name)
+                                    .distinct()
+                                    .count()
+                            == tokens.size() + 1,
+                    "two tokens of " + bank + " have one name; 'payments' is that of 'token_file'");
+        }
+
+        /// All of the bank's tokens.
+        List<Grant> grants() {
+            return grants(tokenFile, tokens);
+        }
+
+        private static List<Grant> grants(Path tokenFile, List<Grant> tokens) {
+            return Stream.concat(Stream.of(Grant.payments(tokenFile)), tokens.stream())
+                    .toList();
         }
 
         static HostedBank fromJson(JsonNode json, SettingsFile file) {
-            Json.allowOnly(json, "bank", "payment_key", "gateway_key", "token_file", "spare");
+            Json.allowOnly(json, "bank", "payment_key", "gateway_key", "token_file", "tokens", "spare");
             return new HostedBank(
                     Json.text(json, "bank"),
                     file.path(json, "payment_key"),
                     file.path(json, "gateway_key"),
                     file.path(json, "token_file"),
+                    json.has("tokens")
+                            ? Json.list(json, "tokens", MAX_TOKENS, token -> Grant.fromJson(token, file))
+                            : List.of(),
                     json.has("spare") && Json.bool(json, "spare"));
         }
 
         ObjectNode toJson() {
-            return Json.object()
+            ObjectNode json = Json.object()
                     .put("bank", bank)
                     .put("payment_key", paymentKey.toString())
                     .put("gateway_key", gatewayKey.toString())
                     .put("token_file", tokenFile.toString())
                     .put("spare", spare);
+            json.putArray("tokens").addAll(tokens.stream().map(Grant::toJson).toList());
+            return json;
         }
     }
 
@@ -60,7 +93,11 @@ public record GatewaySettings(
 
     /// Every path in the result is absolute.
     public static GatewaySettings read(Path file) {
-        return new SettingsFile(file).read(FORMAT, GatewaySettings::fromJson);
+        return SettingsFile.parse(file, "bad_settings", bytes -> {
+            JsonNode json = Json.parse(bytes);
+            if (!json.path("format").stringValue("").equals(FIRST_FORMAT)) Json.requireFormat(json, FORMAT);
+            return fromJson(json, new SettingsFile(file));
+        });
     }
 
     private static GatewaySettings fromJson(JsonNode json, SettingsFile file) {

@@ -51,7 +51,7 @@ public record ClusterFile(
 
     /// A node, or one bank's gateway.
     ///
-    /// @param token for a gateway's API, or for a node's exports
+    /// @param token for payments through a gateway, or for a node's exports
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Entry(String name, String bank, String host, String data, String pidFile, String url, String token) {
         public Entry {
@@ -67,6 +67,10 @@ public record ClusterFile(
         /// What the process was created as. A node's role on the ledger may have changed since.
         public ProcessKind kind() {
             return ProcessKind.ofName(name);
+        }
+
+        Entry withToken(String other) {
+            return new Entry(name, bank, host, data, pidFile, url, other);
         }
 
         /// Keeps the token out of logs and messages.

@@ -56,6 +56,11 @@ public final class Startup {
     }
 
     private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
+        for (Entry process : wanted) {
+            boolean isStoppedGateway = process.kind() == ProcessKind.GATEWAY
+                    && processes.find(process).isEmpty();
+            if (isStoppedGateway) BankTokens.upgrade(cluster, process);
+        }
         Optional<StartupCache> cache = StartupCache.ofThisBuild();
         boolean isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
         if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.gateway.access.Scope;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.crypto.PublicKey;
@@ -76,7 +78,10 @@ final class KeyRotation {
                 try {
                     http.exchange(
                             gateway,
-                            ClusterHttp.request(gateway, "/v1/keys/reload", RELOAD_TIMEOUT)
+                            ClusterHttp.request(
+                                            BankTokens.forScope(cluster, gateway, Scope.OPERATE),
+                                            "/v1/keys/reload",
+                                            RELOAD_TIMEOUT)
                                     .POST(BodyPublishers.noBody()));
                 } catch (ClusterHttp.Unanswered e) {
                     if (!(e.getCause() instanceof ConnectException)) throw e;

@@ -11,6 +11,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
@@ -19,6 +20,7 @@ import meridian.cli.cluster.Startup;
 import meridian.client.store.Backups;
 import meridian.client.store.IndexSummary;
 import meridian.gateway.GatewaySettings;
+import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,12 +64,13 @@ public final class GatewayCommand extends CommandGroup {
             throws IOException, InterruptedException {
         BankGateways gateways = target.open();
         Entry next = gateways.named(name);
+        Entry operated = BankTokens.forScope(gateways.cluster(), next, Scope.OPERATE);
         try (var http = new ClusterHttp(gateways.cluster())) {
             // Nothing changes for a gateway that is down.
-            http.exchange(next, ClusterHttp.request(next, "/v1/status", Duration.ofSeconds(5)));
+            http.exchange(next, ClusterHttp.request(operated, "/v1/status", Duration.ofSeconds(5)));
             gateways.makeWriter(next);
             Terminal.note("Waiting for " + next + " to index the chain and have its opening certified");
-            post(http, next, "/v1/takeover?timeout_ms=" + PATIENCE.toMillis());
+            post(http, operated, "/v1/takeover?timeout_ms=" + PATIENCE.toMillis());
         }
         Terminal.out().println(next + " writes for " + target.bank + " at " + next.url());
     }
@@ -79,7 +82,7 @@ public final class GatewayCommand extends CommandGroup {
             throws IOException, InterruptedException {
         if (Files.exists(folder)) throw new CommandFailure(folder + " exists already");
         BankGateways gateways = target.open();
-        Entry writer = gateways.requireLocal(gateways.writer());
+        Entry writer = BankTokens.forScope(gateways.cluster(), gateways.requireLocal(gateways.writer()), Scope.OPERATE);
         try (var http = new ClusterHttp(gateways.cluster())) {
             Path snapshot = Path.of(Json.text(Json.parse(post(http, writer, "/v1/snapshot")), "folder"));
             Terminal.note("Copying and checking");

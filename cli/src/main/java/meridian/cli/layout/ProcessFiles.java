@@ -7,10 +7,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.cli.DurableFiles;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
+import meridian.gateway.access.Grant;
 import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
 import meridian.protocol.crypto.Ed25519;
@@ -106,7 +108,13 @@ final class ProcessFiles {
         for (String bank : banks) {
             Path keys = UP.resolve(BANKS, bank);
             hosted.add(new HostedBank(
-                    bank, keys.resolve(PAYMENT_KEY), keys.resolve(GATEWAY_KEY), keys.resolve(TOKEN), false));
+                    bank,
+                    keys.resolve(PAYMENT_KEY),
+                    keys.resolve(GATEWAY_KEY),
+                    keys.resolve(TOKEN),
+                    Grant.standard(keys),
+                    false));
+            BankTokens.createMissing(dir.resolve(BANKS, bank));
             entries.add(entry(name, bank, http, Token.create(dir.resolve(BANKS, bank, TOKEN))));
         }
         var settings =

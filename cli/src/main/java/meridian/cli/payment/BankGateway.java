@@ -9,13 +9,17 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import meridian.cli.CommandFailure;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
 import meridian.client.Turn;
+import meridian.gateway.access.Scope;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.json.Json;
+import meridian.protocol.operation.Kind;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -31,16 +35,18 @@ public final class BankGateway {
     private static final Duration SLACK = Duration.ofSeconds(10);
     private static final int TYPICAL_ORDER_BYTES = 112;
 
+    private final Cluster cluster;
     private final ClusterHttp http;
     private final Entry gateway;
 
     public BankGateway(Cluster cluster, ClusterHttp http, String bank) {
+        this.cluster = cluster;
         this.http = http;
         this.gateway = cluster.gatewayOf(bank).orElseThrow(() -> new CommandFailure("unknown bank " + bank));
     }
 
     /// A request's body, which can be made while an earlier request is being answered.
-    public record Body(String path, int count, byte[] json) {
+    public record Body(String path, Scope scope, int count, byte[] json) {
         static Body ofTransfers(int count, IntFunction<Order> orders) {
             var bytes = new ByteArrayOutputStream(count * TYPICAL_ORDER_BYTES);
             try (JsonGenerator json = JSON.createGenerator(bytes)) {
@@ -48,11 +54,13 @@ public final class BankGateway {
                 for (int i = 0; i < count; i++) orders.apply(i).writeTo(json);
                 json.writeEndArray();
             }
-            return new Body("/v1/transfers", count, bytes.toByteArray());
+            return new Body("/v1/transfers", Scope.PAY, count, bytes.toByteArray());
         }
 
+        /// The operations must all need the same scope.
         public static Body ofOperations(List<? extends JsonNode> operations) {
-            return new Body("/v1/operations", operations.size(), JSON.writeValueAsBytes(operations));
+            Scope scope = Scope.of(Json.oneOf(operations.getFirst(), "kind", Kind.values()));
+            return new Body("/v1/operations", scope, operations.size(), JSON.writeValueAsBytes(operations));
         }
     }
 
@@ -66,7 +74,8 @@ public final class BankGateway {
     public List<Answer> send(Body body, @Nullable Turn turn, Duration wait) throws InterruptedException {
         String query = "?timeout_ms=" + wait.toMillis();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
-        HttpRequest.Builder request = ClusterHttp.request(gateway, body.path + query, wait.plus(SLACK))
+        HttpRequest.Builder request = ClusterHttp.request(
+                        BankTokens.forScope(cluster, gateway, body.scope), body.path + query, wait.plus(SLACK))
                 .POST(BodyPublishers.ofByteArray(body.json));
         var answers = new ArrayList<Answer>(body.count);
         try (JsonParser json = JSON.createParser(http.exchange(gateway, request))) {

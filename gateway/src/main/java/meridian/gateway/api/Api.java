@@ -1,22 +1,26 @@
 package meridian.gateway.api;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import meridian.client.UnavailableException;
+import meridian.gateway.access.Scope;
 import meridian.gateway.json.Invalid;
+import meridian.transport.http.Audit;
 import meridian.transport.http.HttpError;
 import meridian.transport.http.Request;
 import meridian.transport.http.Response;
 import meridian.transport.http.Routes;
+import meridian.transport.http.Routes.Handler;
 import meridian.transport.http.Token;
 import meridian.transport.metrics.Metrics;
 import org.jspecify.annotations.Nullable;
 
-/// Every route of the gateway, and the check of the token that comes before each.
+/// Every route of the gateway, and the check of the token and its scopes that comes before each.
 public final class Api {
     /// Serves one call for the bank whose token it carries. It runs on an I/O thread and must not block. It may
     /// refuse with an [Invalid], an [UnavailableException] or an [HttpError].
@@ -26,7 +30,8 @@ public final class Api {
     }
 
     private final Routes routes = new Routes();
-    private volatile @Nullable Map<Token, Tenant> tenants;
+    private volatile @Nullable Map<Token, Caller> callers;
+    private volatile List<Tenant> tenants = List.of();
 
     /// `loopback` says whether only this machine can call.
     public Api(boolean loopback, Metrics metrics) {
@@ -45,32 +50,46 @@ public final class Api {
     }
 
     /// Until this is called, callers are told that the gateway is starting.
-    public void serve(Map<Token, Tenant> byToken) {
-        tenants = Map.copyOf(byToken);
+    public void serve(Map<Token, Caller> byToken) {
+        tenants = byToken.values().stream().map(Caller::tenant).distinct().toList();
+        callers = Map.copyOf(byToken);
     }
 
-    /// Adds a route that needs a token, and takes only the given query parameters.
+    /// Adds a route that takes only the given query parameters. A GET needs the scope `read`. Anything else needs
+    /// `operate`, so that a new route is never open to more tokens than was meant.
     void add(String method, String pattern, Set<String> parameters, Endpoint endpoint) {
+        add(method, pattern, List.of(method.equals("GET") ? Scope.READ : Scope.OPERATE), parameters, endpoint);
+    }
+
+    /// Adds a route for tokens that have any of these scopes.
+    void add(String method, String pattern, List<Scope> scopes, Set<String> parameters, Endpoint endpoint) {
+        boolean isLogged = scopes.contains(Scope.OPERATE);
         routes.add(method, pattern, head -> {
-            Tenant tenant = authenticate(head);
+            Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
-            return request -> run(endpoint, new Call(tenant, request));
+            Handler handler = request -> run(endpoint, new Call(caller, request));
+            return isLogged ? Audit.logging(caller.name(), handler) : handler;
         });
     }
 
-    Tenant authenticate(Request request) {
+    Caller authorize(Request request, List<Scope> anyOf) {
         Token token = Token.shownBy(request);
-        Tenant tenant = token == null ? null : byToken().get(token);
-        if (tenant == null) throw Token.unauthorized();
-        return tenant;
+        Caller caller = token == null ? null : byToken().get(token);
+        if (caller == null) throw Token.unauthorized();
+        for (Scope scope : anyOf) {
+            if (caller.may(scope)) return caller;
+        }
+        Audit.logDenial(caller.name(), request.method() + " " + request.path(), Caller.MISSING_SCOPE);
+        throw new HttpError(403, Caller.MISSING_SCOPE, caller.lacks(anyOf.getFirst()));
     }
 
     Collection<Tenant> tenants() {
-        return byToken().values();
+        var _ = byToken();
+        return tenants;
     }
 
-    private Map<Token, Tenant> byToken() {
-        Map<Token, Tenant> known = tenants;
+    private Map<Token, Caller> byToken() {
+        Map<Token, Caller> known = callers;
         if (known == null) throw new HttpError(503, "starting", "the gateway is starting");
         return known;
     }

@@ -16,8 +16,8 @@ import meridian.transport.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/// One request, and the bank that it acts for.
-record Call(Tenant tenant, Request request) {
+/// One request, and who made it.
+record Call(Caller caller, Request request) {
     static final Set<String> READ_PARAMETERS = Set.of("min_height", "timeout_ms");
     static final Set<String> WRITE_PARAMETERS = Set.of("receipts", "timeout_ms");
     static final Set<String> ARRAY_PARAMETERS = Set.of("receipts", "timeout_ms", "label", "after");
@@ -26,8 +26,12 @@ record Call(Tenant tenant, Request request) {
     private static final long READ_MILLIS = 2_000;
     static final long MAX_MILLIS = 600_000;
 
+    Tenant tenant() {
+        return caller.tenant();
+    }
+
     Gateway gateway() {
-        return tenant.gateway();
+        return tenant().gateway();
     }
 
     Vocabulary vocabulary() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import meridian.client.Answers;
+import meridian.gateway.access.Scope;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
@@ -29,7 +30,7 @@ final class IsoRoutes {
     private IsoRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/pacs.008", Set.of("timeout_ms"), IsoRoutes::pay);
+        api.add("POST", "/v1/pacs.008", List.of(Scope.PAY), Set.of("timeout_ms"), IsoRoutes::pay);
         api.add("POST", "/v1/directory/reload", Set.of(), IsoRoutes::reload);
     }
 

@@ -1,7 +1,8 @@
 package meridian.gateway.api;
 
+import java.util.List;
 import java.util.concurrent.CompletionStage;
-import meridian.gateway.json.OperationForm;
+import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
 import meridian.transport.http.Response;
@@ -11,7 +12,12 @@ final class LedgerRoutes {
     private LedgerRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/operations", Call.ARRAY_PARAMETERS, Outcomes.submitting(OperationForm.ANY));
+        api.add(
+                "POST",
+                "/v1/operations",
+                List.of(Scope.PAY, Scope.TREASURY),
+                Call.ARRAY_PARAMETERS,
+                MixedOperations::submit);
         api.add("GET", "/v1/ledger", Call.READ_PARAMETERS, LedgerRoutes::facts);
     }
 

@@ -1,9 +1,11 @@
 package meridian.gateway.api;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
+import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.transport.http.HttpError;
 import meridian.transport.http.Response;
@@ -21,7 +23,7 @@ final class OperatorRoutes {
                         "/openapi.yaml",
                         Handler.blocking(_ -> Response.resource(Api.class, "openapi.yaml", "application/yaml")));
         api.routes().add("GET", "/metrics", request -> {
-            if (!loopback) api.authenticate(request);
+            if (!loopback) api.authorize(request, List.of(Scope.READ));
             return Handler.blocking(_ -> metrics.scrape());
         });
         api.add(

@@ -45,6 +45,11 @@ final class Outcomes {
     }
 
     static CompletionStage<Response> submit(Call call, Orders orders) {
+        return submit(call, orders, _ -> {});
+    }
+
+    /// @param observer is shown the answers before the caller is
+    static CompletionStage<Response> submit(Call call, Orders orders, Consumer<Answers> observer) {
         // Parameters are read first, since a refusal must mean that nothing was sent.
         Duration timeout = call.writeTimeout();
         Turn turn = call.turn();
@@ -60,6 +65,7 @@ final class Outcomes {
                 .thenComposeAsync(
                         answers -> {
                             call.tenant().countAnswers(answers, startNanos);
+                            observer.accept(answers);
                             return new Outcomes(call, orders, answers, withReceipts).response();
                         },
                         call.request().thread());

@@ -1,9 +1,11 @@
 package meridian.gateway.api;
 
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import meridian.client.Answer;
 import meridian.client.Lookup;
+import meridian.gateway.access.Scope;
 import meridian.gateway.json.OrderForm;
 import meridian.gateway.json.Orders;
 import meridian.gateway.json.OutcomeJson;
@@ -17,10 +19,20 @@ final class TransferRoutes {
     private TransferRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/transfers", Call.ARRAY_PARAMETERS, Outcomes.submitting(OrderForm.TRANSFER));
+        api.add(
+                "POST",
+                "/v1/transfers",
+                List.of(Scope.PAY),
+                Call.ARRAY_PARAMETERS,
+                Outcomes.submitting(OrderForm.TRANSFER));
         api.add("GET", "/v1/transfers/{id}", Call.READ_PARAMETERS, TransferRoutes::lookUp);
         api.add("GET", "/v1/transfers/{id}/receipt", Call.READ_PARAMETERS, TransferRoutes::receipt);
-        api.add("POST", "/v1/transfers/{id}/cancel", Call.WRITE_PARAMETERS, TransferRoutes::cancel);
+        api.add(
+                "POST",
+                "/v1/transfers/{id}/cancel",
+                List.of(Scope.PAY, Scope.TREASURY),
+                Call.WRITE_PARAMETERS,
+                TransferRoutes::cancel);
     }
 
     private static CompletionStage<Response> lookUp(Call call) {

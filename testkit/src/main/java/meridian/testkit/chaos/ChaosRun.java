@@ -67,7 +67,14 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
         cluster.gateways().forEach(gateway -> writers.put(gateway.bank(), gateway));
         try (var crew = new Crew()) {
             Traffic.start(
-                    cluster.genesis(), bank -> requireNonNull(writers.get(bank)), http, plan, recorder, rate, crew);
+                    cluster,
+                    cluster.genesis(),
+                    bank -> requireNonNull(writers.get(bank)),
+                    http,
+                    plan,
+                    recorder,
+                    rate,
+                    crew);
             lookout.start(crew);
             recorder.note("recording " + rate + " transfers a second from " + Instant.now());
             long untilMicros = length.toNanos() / 1000;
@@ -103,7 +110,8 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
                         cluster.processes().stream().map(cluster::folderOf),
                         banks.stream().map(bank -> cluster.dir().resolve(Cluster.BANKS, bank)))
                 .toList());
-        String kinds = "[gateway.key, governance.key, identity.key, payment.key, token, voting.key]";
+        String kinds = "[gateway.key, governance.key, identity.key, operate.token, payment.key, read.token, token,"
+                + " treasury.token, voting.key]";
         recorder.expect(Promise.SECRETS_KEPT, "the secrets to look for", kinds, "" + secrets.kinds());
         for (Entry process : cluster.processes()) {
             String shown = "" + secrets.shownIn(cluster.logOf(process));

@@ -17,12 +17,22 @@ import meridian.protocol.crypto.SignatureScheme;
 
 /// The keys and tokens that a cluster's folder holds, to look for in its logs.
 final class Secrets {
+    private static final List<String> NAMES = List.of(
+            "identity.key",
+            "payment.key",
+            "gateway.key",
+            "governance.key",
+            "token",
+            "read.token",
+            "treasury.token",
+            "operate.token");
+
     private final Map<String, Path> files = new HashMap<>();
 
     /// The processes may be running, so their data folders are not walked: files come and go there.
     Secrets(List<Path> folders) throws IOException {
         for (Path folder : folders) {
-            for (String name : List.of("identity.key", "payment.key", "gateway.key", "governance.key", "token")) {
+            for (String name : NAMES) {
                 Path file = folder.resolve(name);
                 if (Files.exists(file)) files.put(lastWordIn(file), file);
             }

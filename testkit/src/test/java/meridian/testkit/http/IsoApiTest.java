@@ -152,7 +152,7 @@ class IsoApiTest {
 
     private static Answer load(String rows) throws Exception {
         Files.writeString(directory, "type,identifier,target\n" + rows);
-        return ledger.asBank("B01", "/v1/directory/reload", "");
+        return ledger.asBank("B01/operate", "/v1/directory/reload", "");
     }
 
     private static void change(String kind, String account) throws Exception {

@@ -4,12 +4,15 @@ import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.logging.Logger;
 import meridian.client.store.Backups;
 import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
@@ -77,6 +80,60 @@ class OperationsApiTest {
     }
 
     @Test
+    void aPaymentTokenCannotFundCloseADayTakeOverOrReload() throws Exception {
+        String terms = "'account': 'B01-8', 'amount': '1', 'reference': '01'";
+        for (String kind : List.of("approve_issue", "approve_redeem", "issue", "redeem")) {
+            assertMissingScope(post("B01", "/v1/operations", operation(kind, terms)));
+        }
+        String mixed = array(operation("open", "'account': 'B01-501'"), operation("close_day", "'day': 1"));
+        assertEquals(List.of("", "missing_scope"), column(post("B01", "/v1/operations", mixed), "reason"));
+        assertEquals("0", get("B01", "/v1/ledger?").field("voted_day"));
+        for (String path : List.of("takeover", "keys/reload", "directory/reload", "snapshot")) {
+            assertMissingScope(ledger.asBank("B01", "/v1/" + path, ""));
+            assertMissingScope(ledger.asBank("B01/treasury", "/v1/" + path, ""));
+        }
+    }
+
+    @Test
+    void noOtherTokenCanPay() throws Exception {
+        for (String token : List.of("B01/read", "B01/treasury", "B01/operate")) {
+            assertMissingScope(post(token, "/v1/transfers", transfer(randomUUID(), "B01-9", "B02-9", "1")));
+            assertMissingScope(post(token, "/v1/pacs.008", "<Document/>"));
+            assertMissingScope(post(
+                    token, "/v1/operations", operation("transfer", "'from': 'B01-9', 'to': 'B02-9', 'amount': '1'")));
+            assertEquals("1000.00", get(token, "/v1/accounts/B01-9?").field("balance"));
+        }
+    }
+
+    @Test
+    void privilegedCallsAreLoggedWithWhoWhatAndTheOutcome() throws Exception {
+        var lines = new ConcurrentLinkedQueue<String>();
+        Logger audit = Logger.getLogger("meridian.audit");
+        audit.setFilter(record -> lines.add(record.getMessage()));
+        try {
+            String id = post("B02/treasury", "/v1/operations", operation("close_day", "'day': 99"))
+                    .field("id");
+            ledger.asBank("B02/operate", "/v1/snapshot", "");
+            ledger.asBank("B02", "/v1/takeover", "");
+
+            assertLinesMatch(
+                    List.of(
+                            "B02/treasury: .*close_day.*" + id + ".*99.*: asked",
+                            "B02/treasury: operation " + id + ": declined (wrong_day)",
+                            "B02/operate: POST /v1/snapshot: asked",
+                            "B02/operate: POST /v1/snapshot: answered 200",
+                            "B02/payments: POST /v1/takeover: denied (missing_scope)"),
+                    List.copyOf(lines));
+        } finally {
+            audit.setFilter(null);
+        }
+    }
+
+    private static void assertMissingScope(Answer answer) {
+        assertEquals(List.of(403, "missing_scope"), List.of(answer.status(), answer.field("error")));
+    }
+
+    @Test
     void aPayeeFindsItsCreditInTheFeedAndGetsAReceipt() throws Exception {
         UUID id = randomUUID();
         Answer paid = post("B01", "/v1/transfers", transfer(id, "B01-3", "B02-3", "7.25"));
@@ -113,7 +170,7 @@ class OperationsApiTest {
         Path file = settings().banks().getFirst().paymentKey();
         Path kept = Files.move(file, dir.resolve("kept"));
         KeyFile.create(file);
-        Answer reload = post("B01", "/v1/keys/reload", "");
+        Answer reload = post("B01/operate", "/v1/keys/reload", "");
         Files.move(kept, file, StandardCopyOption.REPLACE_EXISTING);
 
         assertEquals(List.of(409, "key_not_in_force"), List.of(reload.status(), reload.field("error")));
@@ -128,7 +185,7 @@ class OperationsApiTest {
         String before = transfer(randomUUID(), "B01-7", "B02-7", "1");
         String after = transfer(randomUUID(), "B01-7", "B02-7", "2");
         post("B01", "/v1/transfers", before);
-        Path snapshot = Path.of(ledger.asBank("B01", "/v1/snapshot", "").field("folder"));
+        Path snapshot = Path.of(ledger.asBank("B01/operate", "/v1/snapshot", "").field("folder"));
         Backups.export(snapshot, dir.resolve("backup"), ledger.genesis().hash(), 0);
         post("B01", "/v1/transfers", after);
 

@@ -22,6 +22,7 @@ import meridian.client.ClientSettings;
 import meridian.gateway.GatewayProcess;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
+import meridian.gateway.access.Grant;
 import meridian.node.NodeProcess;
 import meridian.node.NodeSettings;
 import meridian.node.Ports;
@@ -118,8 +119,13 @@ final class SmallLedger implements AutoCloseable {
     private void writeGateway() throws IOException {
         var hosted = new ArrayList<HostedBank>();
         for (String bank : List.of("B01", "B02", "B03")) {
-            hosted.add(
-                    new HostedBank(bank, Path.of(bank + ".payment"), Path.of(bank + ".gateway"), tokenOf(bank), false));
+            hosted.add(new HostedBank(
+                    bank,
+                    Path.of(bank + ".payment"),
+                    Path.of(bank + ".gateway"),
+                    tokenOf(bank),
+                    grantsOf(bank),
+                    false));
         }
         var settings = new GatewaySettings(
                 GATEWAY, Path.of("genesis.json"), Path.of(GATEWAY), httpOf(GATEWAY), hosted, Duration.ZERO);
@@ -139,6 +145,13 @@ final class SmallLedger implements AutoCloseable {
     private Path tokenOf(String holder) {
         tokens.put(holder, Token.create(dir.resolve(holder + ".token")));
         return Path.of(holder + ".token");
+    }
+
+    /// They are known as `B01/treasury` and so on.
+    private List<Grant> grantsOf(String bank) throws IOException {
+        List<Grant> grants = Grant.standard(Files.createDirectory(dir.resolve(bank)));
+        for (Grant grant : grants) tokens.put(bank + "/" + grant.name(), Token.create(grant.file()));
+        return grants;
     }
 
     Genesis genesis() {
@@ -174,7 +187,7 @@ final class SmallLedger implements AutoCloseable {
         start(node);
     }
 
-    /// Calls the gateway with a bank's token. A body makes it a POST.
+    /// Calls the gateway with a bank's token: `B01` for payments, or one such as `B01/operate`. A body makes it a POST.
     Answer asBank(String bank, String path, @Nullable String body) throws Exception {
         return call(GATEWAY, tokens.getOrDefault(bank, bank), path, body);
     }

@@ -137,7 +137,7 @@ class StatementsApiTest {
     private static void close(int day) throws Exception {
         for (String bank : List.of("B03", "B02", "B01")) {
             apply(
-                    bank,
+                    bank + "/treasury",
                     "/v1/operations",
                     "{\"kind\":\"close_day\",\"id\":\"%s\",\"day\":%d}".formatted(randomUUID(), day));
         }

@@ -256,7 +256,7 @@ class BusinessDayTest {
         var outcome = new AtomicReference<JsonNode>(Json.object());
         eventually("an outcome of " + operation, () -> {
             try {
-                var reply = cluster.post(bank, "/v1/operations", operation.toString());
+                var reply = cluster.operate(bank, operation);
                 outcome.set(reply.json());
                 return !List.of(202, 429, 503).contains(reply.code());
             } catch (IOException _) {

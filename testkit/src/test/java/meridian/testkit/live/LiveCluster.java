@@ -14,9 +14,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Processes;
+import meridian.gateway.access.Scope;
+import meridian.protocol.json.Json;
+import meridian.protocol.operation.Kind;
 import meridian.testkit.TestPorts;
 import meridian.testkit.live.Launcher.Result;
 import tools.jackson.databind.JsonNode;
@@ -79,6 +83,14 @@ public final class LiveCluster implements AutoCloseable {
 
     public Reply post(String bank, String path, String body) throws IOException, InterruptedException {
         return send(request(bank, path).POST(BodyPublishers.ofString(body)));
+    }
+
+    /// Sends one operation, with the token that its kind needs.
+    public Reply operate(String bank, JsonNode operation) throws IOException, InterruptedException {
+        Scope scope = Scope.of(Json.oneOf(operation, "kind", Kind.values()));
+        var gateway = BankTokens.forScope(cluster, cluster.gatewayOf(bank).orElseThrow(), scope);
+        return send(ClusterHttp.request(gateway, "/v1/operations", PATIENCE)
+                .POST(BodyPublishers.ofString(operation.toString())));
     }
 
     public Reply get(String bank, String path) throws IOException, InterruptedException {

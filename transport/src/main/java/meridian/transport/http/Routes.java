@@ -17,6 +17,15 @@ public final class Routes {
     public interface Handler {
         CompletionStage<Response> handle(Request request);
 
+        /// Calls the handler. What it throws fails the result.
+        static CompletionStage<Response> start(Handler handler, Request request) {
+            try {
+                return handler.handle(request);
+            } catch (RuntimeException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
         /// A handler that has its answer at once.
         static Handler immediate(Function<Request, Response> answer) {
             return request -> CompletableFuture.completedFuture(answer.apply(request));

@@ -5,20 +5,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
+import meridian.cli.cluster.BankTokens;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.gateway.access.Scope;
+import meridian.protocol.json.Json;
+import meridian.protocol.operation.Kind;
 import meridian.testkit.chaos.history.Status;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The gateway that writes for one bank. Every call ends within a few seconds, with whatever came of it.
-record Api(ClusterHttp http, Supplier<Entry> writer) {
+record Api(Cluster cluster, ClusterHttp http, Supplier<Entry> writer) {
     private static final String WAIT = "timeout_ms=3000";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -37,9 +44,19 @@ record Api(ClusterHttp http, Supplier<Entry> writer) {
                 .orElse(none(Status.FAILED));
     }
 
-    /// The request's own timeout ends with the headers, and a host can lose power in the middle of a body.
     Reply post(String path, String body) throws InterruptedException {
-        Entry gateway = writer.get();
+        return post(Scope.PAY, path, body);
+    }
+
+    /// Sends operations that all need the same scope.
+    Reply operate(List<ObjectNode> operations) throws InterruptedException {
+        Scope scope = Scope.of(Json.oneOf(operations.getFirst(), "kind", Kind.values()));
+        return post(scope, "/v1/operations", operations.toString());
+    }
+
+    /// The request's own timeout ends with the headers, and a host can lose power in the middle of a body.
+    private Reply post(Scope scope, String path, String body) throws InterruptedException {
+        Entry gateway = BankTokens.forScope(cluster, writer.get(), scope);
         var request = ClusterHttp.request(gateway, path + "?" + WAIT, PATIENCE).POST(BodyPublishers.ofString(body));
         var exchange = new FutureTask<>(() -> http.exchange(gateway, request));
         Thread.startVirtualThread(exchange);

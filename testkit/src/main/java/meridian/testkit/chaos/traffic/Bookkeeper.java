@@ -36,7 +36,7 @@ final class Bookkeeper {
         for (int turn = 0; openDay() == day; turn++) {
             var vote = Json.object().put("kind", "close_day").put("day", day);
             vote.put("id", UUID.randomUUID().toString());
-            tellers.get(turn % tellers.size()).api().post("/v1/operations", "[" + vote + "]");
+            tellers.get(turn % tellers.size()).api().operate(List.of(vote));
         }
         if (!isFirstDay) audit(day);
         isFirstDay = false;

@@ -126,12 +126,11 @@ final class Script {
     }
 
     private String settle(Account sender, ObjectNode... operations) throws InterruptedException {
-        String body = List.of(operations).toString();
         Teller teller = sender.teller();
-        JsonNode outcomes = teller.api().post("/v1/operations", body).body();
+        JsonNode outcomes = teller.api().operate(List.of(operations)).body();
         while (!outcomes.isArray() || outcomes.valueStream().anyMatch(Script::isOpen)) {
             Thread.sleep(RETRY_PAUSE);
-            outcomes = teller.api().post("/v1/operations", body).body();
+            outcomes = teller.api().operate(List.of(operations)).body();
         }
         height = Math.max(height, outcomes.path(0).path("height").asLong(0));
         return outcomes.valueStream()

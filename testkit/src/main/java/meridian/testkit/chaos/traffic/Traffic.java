@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.genesis.Genesis;
@@ -20,6 +21,7 @@ public final class Traffic {
 
     /// Offers `rate` transfers a second in all, until the crew finishes.
     public static void start(
+            Cluster cluster,
             Genesis genesis,
             Function<String, Entry> writers,
             ClusterHttp http,
@@ -30,7 +32,7 @@ public final class Traffic {
         var newestHeight = new AtomicLong();
         var tellers = new ArrayList<Teller>();
         for (String bank : plan.header().banks()) {
-            var api = new Api(http, () -> writers.apply(bank));
+            var api = new Api(cluster, http, () -> writers.apply(bank));
             tellers.add(new Teller(tellers.size(), api, plan, genesis, recorder, newestHeight));
         }
         var dice = new SplittableRandom(plan.header().seed());

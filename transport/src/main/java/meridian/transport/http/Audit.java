@@ -1,0 +1,35 @@
+package meridian.transport.http;
+
+import java.lang.System.Logger.Level;
+import meridian.transport.http.Routes.Handler;
+
+/// The log of privileged calls: who asked for what, and what came of it. A call is logged before it is acted on too,
+/// so that a crash cannot hide it. Its records have the source `meridian.audit`.
+public final class Audit {
+    public static final String ASKED = "asked";
+
+    private static final System.Logger LOG = System.getLogger("meridian.audit");
+
+    private Audit() {}
+
+    /// `who` is the name of a token, never its secret.
+    public static void log(String who, String what, String outcome) {
+        LOG.log(Level.INFO, who + ": " + what + ": " + outcome);
+    }
+
+    public static void logDenial(String who, String what, String reason) {
+        LOG.log(Level.WARNING, who + ": " + what + ": denied (" + reason + ")");
+    }
+
+    /// Logs each call of the handler, with its HTTP status.
+    public static Handler logging(String who, Handler handler) {
+        return request -> {
+            String what = request.method() + " " + request.path();
+            log(who, what, ASKED);
+            return Handler.start(handler, request).whenComplete((response, failure) -> {
+                int status = failure == null ? response.status() : HttpError.statusOf(failure);
+                log(who, what, "answered " + status);
+            });
+        };
+    }
+}
