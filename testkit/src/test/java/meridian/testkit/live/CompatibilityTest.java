@@ -73,6 +73,8 @@ class CompatibilityTest {
             assertEquals("98750.00", live.balance("B01-1"), "the recorded id paid twice");
             assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
             assertEquals("97500.00", live.balance("B01-1"));
+            assertEquals(403, live.post("B01", "/v1/snapshot", "").code(), "the recorded token only reads and pays");
+            live.run("gateway backup B01 " + dir.resolve("by-the-new-token")).succeeded();
         }
         // A process that cannot read its data repairs it from the others, which the balances would not show.
         for (Entry process : cluster.processes()) {
