@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -8,20 +9,21 @@ import meridian.protocol.crypto.ForwardingScheme;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.flow.TokenBucket;
 
 /// Bounds the signature checks that each node can make a gateway do for nothing. It is the scheme that the loop
 /// checks with, so it sees every check, whatever message led to it.
 ///
 /// An honest member costs about one check a block, and never sends a bad signature.
 final class CheckBudget extends ForwardingScheme {
-    private static final long CHECK_NANOS = 1_000_000_000 / 2000;
-    private static final long BURST_NANOS = 2_000_000_000;
+    private static final int CHECKS_PER_SECOND = 2000;
+    private static final Duration BURST = Duration.ofSeconds(2);
 
     /// How long a node is ignored after a bad signature, and at most for too many good ones.
-    private static final long CUT_OFF_NANOS = 2_000_000_000;
+    private static final Duration CUT_OFF = Duration.ofSeconds(2);
 
     private final LongSupplier clockNanos;
-    private final Map<Peer.Node, Long> spentUntilNanos = new HashMap<>();
+    private final Map<Peer.Node, TokenBucket> buckets = new HashMap<>();
     private int checks;
     private boolean sawForgery;
 
@@ -34,7 +36,7 @@ final class CheckBudget extends ForwardingScheme {
     boolean admits(Peer.Node node) {
         checks = 0;
         sawForgery = false;
-        return debtNanos(node) <= BURST_NANOS;
+        return bucketOf(node).hasTokens(clockNanos.getAsLong());
     }
 
     /// Charges the checks since [#admits], and says whether that cuts the node off.
@@ -42,15 +44,15 @@ final class CheckBudget extends ForwardingScheme {
     /// @param wasWanted the message brought something that was asked for, or that can be news only once
     boolean charge(Peer.Node node, boolean wasWanted) {
         if (checks == 0 || (wasWanted && !sawForgery)) return false;
-        long mostNanos = BURST_NANOS + CUT_OFF_NANOS;
-        long debtNanos = sawForgery ? mostNanos : Math.min(mostNanos, debtNanos(node) + checks * CHECK_NANOS);
-        spentUntilNanos.put(node, clockNanos.getAsLong() + debtNanos);
-        return debtNanos > BURST_NANOS;
+        long nowNanos = clockNanos.getAsLong();
+        TokenBucket bucket = bucketOf(node);
+        bucket.take(checks, nowNanos);
+        if (sawForgery || bucket.nanosUntilTokens(nowNanos) > CUT_OFF.toNanos()) bucket.emptyFor(CUT_OFF, nowNanos);
+        return !bucket.hasTokens(nowNanos);
     }
 
-    private long debtNanos(Peer.Node node) {
-        Long untilNanos = spentUntilNanos.get(node);
-        return untilNanos == null ? 0 : Math.max(0, untilNanos - clockNanos.getAsLong());
+    private TokenBucket bucketOf(Peer.Node node) {
+        return buckets.computeIfAbsent(node, _ -> new TokenBucket(CHECKS_PER_SECOND, BURST, clockNanos.getAsLong()));
     }
 
     @Override

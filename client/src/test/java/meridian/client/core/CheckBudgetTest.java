@@ -35,7 +35,7 @@ class CheckBudgetTest {
     void genuineSignaturesThatNobodyAskedForAreBoundedToo() {
         assertTrue(IntStream.range(0, 5000).allMatch(_ -> send(HONEST, SIGNED, true)));
         assertEquals(
-                4001,
+                4000,
                 IntStream.range(0, 5000).filter(_ -> send(LIAR, SIGNED, false)).count());
     }
 

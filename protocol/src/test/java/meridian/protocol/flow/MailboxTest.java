@@ -8,10 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
-import meridian.protocol.port.Loop;
 import org.junit.jupiter.api.Test;
 
 class MailboxTest {
@@ -89,7 +86,7 @@ class MailboxTest {
     @Test
     void addedTasksWaitForTheOwnerAndCannotKeepIt() {
         mailbox.add("liar", 0, this::addAgain);
-        assertTrue(loop.tasks.isEmpty());
+        assertTrue(loop.isIdle());
 
         mailbox.runWaiting();
         assertEquals(List.of("again"), ran);
@@ -122,34 +119,5 @@ class MailboxTest {
         int accepted = 0;
         while (post(sender, bytes)) accepted++;
         return accepted;
-    }
-
-    private static final class HandLoop implements Loop {
-        final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-        long nowNanos;
-
-        void runAll() {
-            while (!tasks.isEmpty()) tasks.remove().run();
-        }
-
-        @Override
-        public void post(Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public void after(long delayNanos, Runnable task) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public long nanoTime() {
-            return nowNanos;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
-        }
     }
 }
