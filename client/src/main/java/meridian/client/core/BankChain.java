@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.core.ChainPages.Page;
 import meridian.client.core.GatewayStore.Marker;
@@ -42,12 +43,14 @@ final class BankChain {
     private final Loop loop;
     private final ChainPages pages;
     private final Listener listener;
+    private final Backoff failures = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     private Marker marker;
     private @Nullable Certificate<Commit> voucher;
     private long knownLength;
     private boolean headSeen;
     private int unindexedOperations;
     private boolean pulling;
+    private long nextPullNanos;
     private int generation;
 
     BankChain(Environment environment, Queries queries, Listener listener) {
@@ -56,6 +59,7 @@ final class BankChain {
         this.pages = new ChainPages(environment, queries);
         this.listener = listener;
         marker = environment.store().marker();
+        nextPullNanos = loop.nanoTime();
     }
 
     Marker marker() {
@@ -90,6 +94,8 @@ final class BankChain {
         var head = requireNonNull(marker.head().after(link.batch()), "a certified batch is not at the head");
         marker = new Marker(head, result.height(), result.hash());
         voucher = certificate;
+        failures.reset();
+        nextPullNanos = loop.nanoTime();
         // An opening weighs one, so that a long run of them is paced too.
         int weight = Math.max(1, link.batch().count());
         unindexedOperations += weight;
@@ -136,14 +142,19 @@ final class BankChain {
     /// Pulls what is known to be missing, no faster than the index takes it.
     void catchUp() {
         boolean indexKeepsUp = unindexedOperations <= environment.settings().maxQueuedOperations();
-        if (!pulling && length() < knownLength && indexKeepsUp) pull(pages.next(marker, route()));
+        if (mayPull() && length() < knownLength && indexKeepsUp) pull(pages.next(marker, route()));
     }
 
     /// Asks the members whether there is more, in case a push was lost.
     void probe() {
         long briefNanos = environment.settings().resendAfter().toNanos();
         long timeoutNanos = length() < knownLength ? ChainPages.TIMEOUT_NANOS : briefNanos;
-        if (!pulling) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
+        if (mayPull()) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
+    }
+
+    /// Each pull is a search of a node's log, so one that fails is not repeated at once.
+    private boolean mayPull() {
+        return !pulling && loop.nanoTime() - nextPullNanos >= 0;
     }
 
     private Nodes.Route route() {
@@ -156,6 +167,7 @@ final class BankChain {
         var _ = coming.whenComplete((page, _) -> loop.post(() -> {
             pulling = false;
             if (page != null) take(page);
+            else nextPullNanos = loop.nanoTime() + failures.failed();
         }));
     }
 

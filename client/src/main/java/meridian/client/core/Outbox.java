@@ -196,8 +196,9 @@ final class Outbox {
         progressNanos = loop.nanoTime();
         resentNanos = progressNanos;
         // An opening is tiny, and after an outage members drop it until they have loaded their state.
-        if (!inFlight.element().batch().header().isOpening())
-            resendGapNanos = Math.max(resendGapNanos, Math.min(2 * resendGapNanos, LONGEST_RESEND_GAP_NANOS));
+        long longerNanos = resendGapNanos
+                + resendGapNanos / (inFlight.element().batch().header().isOpening() ? 16 : 1);
+        resendGapNanos = Math.max(resendGapNanos, Math.min(longerNanos, LONGEST_RESEND_GAP_NANOS));
         // Landing just what was resent, and nothing after it, shows that more was lost.
         if (sequenceOf(inFlight.element()) == resentThrough + 1)
             resendScale = Math.min(2 * resendScale, MAX_RESEND_SCALE);
@@ -205,8 +206,10 @@ final class Outbox {
         return true;
     }
 
-    /// For members that may have none of them.
+    /// For members that may have none of them. Their return may end an outage, so the pauses start short again.
     void resendTo(Collection<Peer.Node> members) {
+        if (!members.isEmpty())
+            resendGapNanos = Math.min(resendGapNanos, settings.resendAfter().toNanos());
         resend(members, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 

@@ -101,8 +101,7 @@ final class Queries {
         query.declined = true;
         int attempts = query.attempts;
         if (attempts < EAGER_ATTEMPTS) attempt(query);
-        else if (isNews && holdsUpAnOpening(query))
-            loop.after(environment.settings().hedgeAfter().dividedBy(2), () -> unanswered(id, attempts));
+        else if (isNews) loop.after(pauseAfterNoNanos(query), () -> unanswered(id, attempts));
     }
 
     /// A node that cannot be reached will not answer what it was asked.
@@ -160,14 +159,29 @@ final class Queries {
         }
     }
 
-    /// A page of history is large, and a node holds a question about the feed until there is news. Balances and pages
-    /// come in numbers that can overload a node, so each silence doubles the time before they are asked again.
+    /// A silent node may still be working on the question, so each silence doubles the time before it is asked again.
     private long patienceNanos(Open<?> query) {
+        return backedOff(firstPatienceNanos(query), Math.max(query.silences, roundsOf(query)));
+    }
+
+    /// A no costs a node little, so the pause after one doubles only with each round of the members.
+    private long pauseAfterNoNanos(Open<?> query) {
+        long hedgeNanos = environment.settings().hedgeAfter().toNanos();
+        return backedOff(holdsUpAnOpening(query) ? hedgeNanos / 2 : firstPatienceNanos(query), roundsOf(query));
+    }
+
+    /// A page of history is large, and a node holds a question about the feed until there is news.
+    private long firstPatienceNanos(Open<?> query) {
         boolean isPage = query.route == Nodes.Route.ARCHIVES || query.route == Nodes.Route.TAIL;
         boolean isSlow = isPage || query.question instanceof Question.Feed;
-        boolean isMany =
-                (isPage && query.question instanceof Question.Chain) || query.question instanceof Question.Balance;
-        long firstNanos = environment.settings().hedgeAfter().toNanos() * (isSlow ? 5 : 1);
-        return isMany ? firstNanos << Math.min(query.silences, MOST_DOUBLINGS) : firstNanos;
+        return environment.settings().hedgeAfter().toNanos() * (isSlow ? 5 : 1);
+    }
+
+    private int roundsOf(Open<?> query) {
+        return (query.attempts - 1) / nodes.members().size();
+    }
+
+    private static long backedOff(long firstNanos, int doublings) {
+        return firstNanos << Math.min(doublings, MOST_DOUBLINGS);
     }
 }

@@ -14,6 +14,7 @@ import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Question;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
@@ -68,6 +69,23 @@ class GatewayBacklogTest {
         consortium.within(ofSeconds(5)).awaitAnswers(accepted);
         consortium.awaitCertificate(alice.pay(bob, 1));
         assertEquals(accepted.size() + 1, bob.certifiedBalance());
+    }
+
+    @Test
+    void aGatewayThatMissedAResultAsksLessAndLessOften() {
+        var searches = new AtomicLong();
+        var lostResults = consortium.network().drop(envelope -> envelope.carries(ClientMessage.Executed.class));
+        var silence = consortium
+                .network()
+                .drop(envelope -> envelope.message() instanceof ClientMessage.Query(var _, var _, Question.Chain _)
+                        && searches.incrementAndGet() > 0);
+        Payment payment = alice.pay(bob, 5);
+        consortium.runFor(ofSeconds(20));
+        assertTrue(searches.get() < 45, searches + " searches");
+
+        lostResults.end();
+        silence.end();
+        consortium.within(ofSeconds(3)).awaitCertificate(payment);
     }
 
     private List<Operation.Transfer> transfers(int count) {
