@@ -1,5 +1,6 @@
 package meridian.cli;
 
+import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

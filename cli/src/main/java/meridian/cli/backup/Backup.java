@@ -1,5 +1,6 @@
 package meridian.cli.backup;
 
+import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -15,7 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.Progress;
 import meridian.node.SpareLabel;
 import meridian.protocol.crypto.Hash;
@@ -61,8 +62,7 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     /// Writes the list, without which the folder is no backup.
     void seal(Hash ledger, String found) throws IOException {
         var lines = Stream.concat(Stream.of(FORMAT + ledger, found), files.stream());
-        Files.write(folder.resolve(LIST), lines.toList(), CREATE_NEW, SYNC);
-        DurableFiles.sync(folder);
+        DurableFiles.replace(folder.resolve(LIST), lines.collect(joining("\n", "", "\n")).getBytes(UTF_8));
     }
 
     /// Opens a backup that is complete and of this ledger.
@@ -94,7 +94,6 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
             DurableFiles.copy(folder.resolve(file), data.resolve(file));
             progress.report(() -> "Restoring " + file);
         }
-        for (String part : FOLDERS) DurableFiles.sync(data.resolve(part));
     }
 
     /// Fills an empty folder so that a node's code can open it and leave the backup as it is. That code writes only

@@ -3,16 +3,18 @@ package meridian.cli.consortium;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.protocol.crypto.Signer;
 import meridian.transport.process.KeyFile;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
 /// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
 record ChangingKey(Path file) {
-    Signer next() {
+    Signer next() throws IOException {
         Path next = sibling(".next");
-        return Files.exists(next) ? KeyFile.read(next) : KeyFile.create(next);
+        if (!Files.exists(next)) return KeyFile.create(next);
+        DurableFiles.keep(next);
+        return KeyFile.read(next);
     }
 
     void adopt() throws IOException {
@@ -26,7 +28,7 @@ record ChangingKey(Path file) {
     }
 
     void confirm() throws IOException {
-        Files.delete(sibling(".old"));
+        DurableFiles.delete(sibling(".old"));
     }
 
     /// Does nothing unless a key is on trial.

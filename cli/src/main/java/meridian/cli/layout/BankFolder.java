@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;

@@ -1,5 +1,7 @@
 package meridian.cli.layout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -39,8 +41,7 @@ final class HttpCertificate {
             var generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keys = generator.generateKeyPair();
-            Files.writeString(
-                    certificateFile, pem("CERTIFICATE", certify(keys, hosts).getEncoded()));
+            DurableFiles.replace(certificateFile, pem("CERTIFICATE", certify(keys, hosts).getEncoded()).getBytes(UTF_8));
             SecretFiles.create(keyFile, pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("this JDK cannot make a P-256 certificate", e);

@@ -1,5 +1,6 @@
 package meridian.cli.payment;
 
+import meridian.protocol.wire.MalformedException;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Parameters;
         name = "verify",
         description = "Check a receipt, balance proof or misbehaviour proof offline, and print what it proves.")
 public final class VerifyCommand implements Subcommand {
-    private static final int MAX_FILE_BYTES = 64 << 20;
+    /// Room for the most handovers that a proof may carry, with seven seats.
+    private static final int MAX_FILE_BYTES = 128 << 20;
 
     @Parameters(paramLabel = "FILE", description = "The proof, in JSON.")
     Path file = Path.of("");
@@ -35,8 +37,10 @@ public final class VerifyCommand implements Subcommand {
         byte[] proof = read(file);
         try {
             Terminal.out().println(formatOf(proof).verify(proof, genesis));
-        } catch (RuntimeException e) {
+        } catch (MalformedException e) {
             throw new CommandFailure(file + " proves nothing: " + Causes.describe(e), e);
+        } catch (RuntimeException e) {
+            throw new CommandFailure(file + " could not be checked: " + Causes.describe(e), e);
         }
         return 0;
     }
@@ -45,7 +49,7 @@ public final class VerifyCommand implements Subcommand {
         byte[] bytes = read(genesisFile);
         try {
             return Genesis.fromJson(bytes);
-        } catch (RuntimeException e) {
+        } catch (MalformedException e) {
             throw new CommandFailure(genesisFile + " is not a genesis: " + Causes.describe(e), e);
         }
     }
@@ -55,14 +59,14 @@ public final class VerifyCommand implements Subcommand {
         for (ProofFormat format : ServiceLoader.load(ProofFormat.class)) {
             if (named.startsWith(format.name() + "/")) return format;
         }
-        throw new CommandFailure("its format is not that of a receipt, balance proof or misbehaviour proof");
+        throw new MalformedException("its format is not that of a receipt, balance proof or misbehaviour proof");
     }
 
     private static byte[] read(Path path) throws IOException {
         if (Files.isDirectory(path)) throw new CommandFailure(path + " is a folder, not a file");
         try (InputStream in = Files.newInputStream(path)) {
             byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
-            if (bytes.length > MAX_FILE_BYTES) throw new CommandFailure(path + " is larger than 64 MiB");
+            if (bytes.length > MAX_FILE_BYTES) throw new CommandFailure(path + " is larger than 128 MiB");
             return bytes;
         }
     }

@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -61,7 +61,7 @@ public final class RestartCommand extends CommandGroup {
         Cluster cluster = party.dir.open();
         List<OwnBank> banks = party.banks();
         requireStalled(cluster);
-        Files.createDirectories(out);
+        DurableFiles.createFolder(out);
         Withdrawal.holdGateways(cluster, banks);
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);

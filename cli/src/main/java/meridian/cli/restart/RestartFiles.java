@@ -20,7 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// The two files of a restart ceremony. What they say in words is checked against what is signed.
 public final class RestartFiles {
     private static final String REPORT = "meridian-restart-report/1";
-    private static final String PLAN = "meridian-restart/1";
+    private static final String PLAN = "meridian-restart/2";
+    private static final String FIRST_PLAN = "meridian-restart/1";
 
     /// A plan with the approvals that it has gathered.
     public record PlanFile(Plan plan, List<Approval> approvals) {}
@@ -33,23 +34,35 @@ public final class RestartFiles {
 
     public Report.Signed readReport(Path file) {
         return PublicFiles.read(file, bytes -> {
-            JsonNode json = parse(bytes, REPORT);
+            JsonNode json = ofThisLedger(Json.parse(bytes), REPORT);
             Report.Signed report = Reader.decode(Json.hex(json, "report"), Report.Signed::read);
-            Claims.requireSame(json, toJson(report));
+            Claims.requireSame(json, claimsOf(report).set("report", json.get("report")));
             return report;
         });
     }
 
     public PlanFile readPlan(Path file) {
         return PublicFiles.read(file, bytes -> {
-            JsonNode json = parse(bytes, PLAN);
-            var plan = new PlanFile(Reader.decode(Json.hex(json, "plan"), Plan::read), Approvals.fromJson(json));
-            Claims.requireSame(json, toJson(plan));
+            JsonNode json = Json.parse(bytes);
+            boolean isFirst = json.path("format").stringValue("").equals(FIRST_PLAN);
+            String format = isFirst ? FIRST_PLAN : PLAN;
+            byte[] encoded = Json.hex(ofThisLedger(json, format), "plan");
+            var plan = new PlanFile(
+                    Reader.decode(encoded, isFirst ? Plan::readVersion1 : Plan::read), Approvals.fromJson(json));
+            Claims.requireSame(json, claimsOf(plan, format).set("plan", json.get("plan")));
             return plan;
         });
     }
 
     public ObjectNode toJson(Report.Signed signed) {
+        return claimsOf(signed).put("report", new Bytes(signed.encoded()).toString());
+    }
+
+    public ObjectNode toJson(PlanFile file) {
+        return claimsOf(file, PLAN).put("plan", new Bytes(file.plan().encoded()).toString());
+    }
+
+    private ObjectNode claimsOf(Report.Signed signed) {
         Report report = signed.report();
         var json = headed(REPORT)
                 .put("bank", report.bank())
@@ -57,25 +70,24 @@ public final class RestartFiles {
                 .put("height", report.height());
         var offers = json.putArray("offers");
         report.offers().forEach(offer -> offers.add(offer.node()));
-        return json.put("report", new Bytes(signed.encoded()).toString());
+        return json;
     }
 
-    public ObjectNode toJson(PlanFile file) {
+    private ObjectNode claimsOf(PlanFile file, String format) {
         Plan plan = file.plan();
-        var json = headed(PLAN)
+        var json = headed(format)
                 .put("epoch", plan.order().epoch())
                 .put("last_height", plan.last().height());
         var members = json.putArray("committee");
         plan.members().forEach(member -> members.add(member.name()));
-        return Approvals.addTo(json, file.approvals()).put("plan", new Bytes(plan.encoded()).toString());
+        return Approvals.addTo(json, file.approvals());
     }
 
     private ObjectNode headed(String format) {
         return Json.object().put("format", format).put("ledger", ledger.toString());
     }
 
-    private JsonNode parse(byte[] bytes, String format) {
-        JsonNode json = Json.parse(bytes);
+    private JsonNode ofThisLedger(JsonNode json, String format) {
         Json.requireFormat(json, format);
         require(Json.parsed(json, "ledger", Hash::fromHex).equals(ledger), "it is for another ledger");
         return json;

@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.cli.CommandFailure;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -113,12 +113,12 @@ final class Withdrawal {
 
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {
         for (OwnBank bank : banks) forget(bank);
-        Files.deleteIfExists(cluster.dir().resolve(RosterFile.RESTART_PENDING));
+        DurableFiles.delete(cluster.dir().resolve(RosterFile.RESTART_PENDING));
     }
 
     private static void forget(OwnBank bank) throws IOException {
         for (String file : List.of(SEEN, SALVAGED, REPORT))
-            Files.deleteIfExists(bank.folder().resolve(file));
+            DurableFiles.delete(bank.folder().resolve(file));
     }
 
     /// The tail lives in the signing record, which goes with the old key.

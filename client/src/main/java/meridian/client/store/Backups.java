@@ -1,5 +1,6 @@
 package meridian.client.store;
 
+import meridian.transport.process.DurableFiles;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class Backups {
         KeptRoster.in(data).copyTo(KeptRoster.in(target));
         // RocksDB gives the index its name last, so an unfinished backup has none.
         table.copyTo(target.resolve(RocksStore.INDEX));
-        Folders.sync(target);
+        DurableFiles.keep(target);
     }
 
     /// Reads all of a backup, and says what it holds.
@@ -77,14 +78,9 @@ public final class Backups {
         KeptRoster.in(source).copyTo(KeptRoster.in(target));
         Path draft = target.resolve("copying");
         Folders.delete(draft);
-        Files.createDirectory(draft);
-        for (Path file : Folders.list(source.resolve(RocksStore.INDEX))) {
-            Folders.sync(Files.copy(file, draft.resolve(file.getFileName())));
-        }
-        Folders.sync(draft);
+        DurableFiles.copy(source.resolve(RocksStore.INDEX), draft);
         Folders.delete(target.resolve(RocksStore.INDEX));
-        Files.move(draft, target.resolve(RocksStore.INDEX), ATOMIC_MOVE);
-        Folders.sync(target);
+        DurableFiles.move(draft, target.resolve(RocksStore.INDEX));
     }
 
     private static StartupException damaged(Path backup, String why) {

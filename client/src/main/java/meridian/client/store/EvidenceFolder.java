@@ -1,5 +1,6 @@
 package meridian.client.store;
 
+import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +26,9 @@ record EvidenceFolder(Path folder) {
     }
 
     void add(byte[] bytes) throws IOException {
-        Files.createDirectories(folder);
-        Folders.replace(fileFor(bytes), bytes);
-        Folders.sync(folder.resolve(".."));
+        DurableFiles.createFolder(folder);
+        DurableFiles.replace(fileFor(bytes), bytes);
+        DurableFiles.keep(folder);
     }
 
     private Path fileFor(byte[] bytes) {

@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/// Durable changes to files and folders.
+/// Lists and deletes whole folders.
 final class Folders {
     private Folders() {}
 
@@ -28,21 +28,5 @@ final class Folders {
             else Files.delete(file);
         }
         Files.deleteIfExists(folder);
-    }
-
-    /// Gives a file these contents, durably, or leaves it as it was.
-    static void replace(Path file, byte[] bytes) throws IOException {
-        Path draft = file.resolveSibling("draft");
-        Files.write(draft, bytes);
-        sync(draft);
-        Files.move(draft, file, ATOMIC_MOVE);
-        sync(file.resolveSibling("."));
-    }
-
-    /// Syncs a file's contents, or a folder's list of names.
-    static void sync(Path path) throws IOException {
-        try (var channel = FileChannel.open(path, READ)) {
-            channel.force(true);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package meridian.client.store;
 
+import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ record KeptRoster(Path file) {
 
     void write(Hash ledger, Roster roster) {
         try {
-            Folders.replace(
+            DurableFiles.replace(
                     file, new Writer().put(checksum(ledger, roster)).put(roster).toBytes());
         } catch (IOException e) {
             LOG.log(Level.WARNING, "cannot keep the roster in " + file + ": " + e);
@@ -45,7 +46,7 @@ record KeptRoster(Path file) {
     }
 
     void copyTo(KeptRoster other) throws IOException {
-        if (Files.exists(file)) Folders.replace(other.file, Files.readAllBytes(file));
+        if (Files.exists(file)) DurableFiles.replace(other.file, Files.readAllBytes(file));
     }
 
     private static Hash checksum(Hash ledger, Roster roster) {

@@ -1,5 +1,6 @@
 package meridian.node.platform;
 
+import meridian.transport.process.DurableFiles;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -95,10 +96,8 @@ public final class FileDisk implements Disk {
     }
 
     private static Path syncFolder(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
-            channel.force(true);
-        }
-        return folder;
+ DurableFiles.sync(folder);
+ return folder;
     }
 
     interface Operation<T> {

@@ -24,7 +24,6 @@ public final class Ed25519 implements SignatureScheme {
     private static final byte[] PKCS8_PREFIX = HexFormat.of().parseHex("302e020100300506032b657004220420");
     private static final byte[] IDENTITY = Arrays.copyOf(new byte[] {1}, PublicKey.BYTES);
     private static final int MAX_CACHED_KEYS = 8192;
-    private static final Provider NATIVE = NativeCrypto.PROVIDER;
     private static final ThreadLocal<java.security.Signature> ENGINE = ThreadLocal.withInitial(Ed25519::newEngine);
 
     private final Map<PublicKey, Optional<java.security.PublicKey>> validated = new ConcurrentHashMap<>();
@@ -38,7 +37,7 @@ public final class Ed25519 implements SignatureScheme {
         try {
             return new NativeSigner(key, keys().generatePrivate(new PKCS8EncodedKeySpec(behind(PKCS8_PREFIX, seed))));
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot load an Ed25519 private key", e);
+            throw new CryptoFailure("cannot load an Ed25519 private key", e);
         }
     }
 
@@ -57,9 +56,9 @@ public final class Ed25519 implements SignatureScheme {
             engine.initVerify(nativeKey.get());
             engine.update(message);
             return engine.verify(bytes);
-        } catch (GeneralSecurityException | RuntimeException _) {
+        } catch (GeneralSecurityException | RuntimeException e) {
             ENGINE.remove();
-            return false;
+            throw new CryptoFailure("cannot check a signature", e);
         }
     }
 
@@ -76,7 +75,7 @@ public final class Ed25519 implements SignatureScheme {
         try {
             return Optional.of(keys().generatePublic(new X509EncodedKeySpec(behind(X509_PREFIX, point))));
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot load a valid Ed25519 public key", e);
+            throw new CryptoFailure("cannot load a valid Ed25519 public key", e);
         }
     }
 
@@ -85,14 +84,14 @@ public final class Ed25519 implements SignatureScheme {
     }
 
     private static KeyFactory keys() throws GeneralSecurityException {
-        return KeyFactory.getInstance("Ed25519", NATIVE);
+        return KeyFactory.getInstance("Ed25519", NativeCrypto.provider());
     }
 
     private static java.security.Signature newEngine() {
         try {
-            return java.security.Signature.getInstance("Ed25519", NATIVE);
+            return java.security.Signature.getInstance("Ed25519", NativeCrypto.provider());
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("native Ed25519 is not available on this platform", e);
+            throw new CryptoFailure("native Ed25519 is not available on this platform", e);
         }
     }
 
@@ -105,7 +104,7 @@ public final class Ed25519 implements SignatureScheme {
                 engine.update(message);
                 return Signature.of(engine.sign());
             } catch (GeneralSecurityException e) {
-                throw new IllegalStateException("cannot sign", e);
+                throw new CryptoFailure("cannot sign", e);
             }
         }
 

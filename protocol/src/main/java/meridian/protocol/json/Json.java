@@ -1,5 +1,7 @@
 package meridian.protocol.json;
 
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.StreamReadConstraints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -21,12 +23,21 @@ import tools.jackson.databind.node.ObjectNode;
 /// Reads JSON that may be hostile. Repeated fields, trailing text and values of the wrong type are refused with a
 /// [MalformedException] that names the field, so that a file never shows one thing and means another.
 public final class Json {
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+    private static final JsonMapper MAPPER = JsonMapper.builder(anyLength())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
     private Json() {}
+
+    /// A proof or a restart plan is one string of hexadecimal digits, which only the length of its file bounds.
+    private static JsonFactory anyLength() {
+        return JsonFactory.builder()
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxStringLength(Integer.MAX_VALUE)
+                        .build())
+                .build();
+    }
 
     /// Parses one JSON object. The caller bounds the length.
     public static JsonNode parse(byte[] bytes) {

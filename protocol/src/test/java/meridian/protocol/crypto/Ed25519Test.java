@@ -1,5 +1,7 @@
 package meridian.protocol.crypto;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import java.util.SplittableRandom;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -31,6 +33,53 @@ class Ed25519Test {
         assertTrue(signature.toString().startsWith("e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e06522490155"));
         assertTrue(Ed25519.SCHEME.verify(signer.key(), MESSAGE, signature));
         assertFalse(Ed25519.SCHEME.verify(signer.key(), new byte[1], signature));
+    }
+
+    /// A liar must not be able to turn a check into a failure of the process.
+    @Test
+    void anyBytesAreSimplyAnInvalidSignature() {
+        var random = new SplittableRandom(1);
+        for (int i = 0; i < 1000; i++) {
+            var bytes = new byte[Signature.BYTES];
+            random.nextBytes(bytes);
+            if (i % 2 == 0) bytes[63] = (byte) (bytes[63] & 0x0f);
+            if (i < 256) Arrays.fill(bytes, 0, i % 3 == 0 ? 64 : 32, (byte) i);
+            assertFalse(Ed25519.SCHEME.verify(signer.key(), MESSAGE, Signature.of(bytes)));
+        }
+    }
+
+    @Test
+    void aCheckThatTheLibraryCannotMakeIsNeverCalledAnInvalidSignature() {
+        var tooLong = new byte[SignatureScheme.MAX_MESSAGE_BYTES + 1];
+        Signature signature = signer.sign(MESSAGE);
+
+        assertThrows(CryptoFailure.class, () -> Ed25519.SCHEME.verify(signer.key(), tooLong, signature));
+        assertTrue(Ed25519.SCHEME.verify(signer.key(), MESSAGE, signature));
+    }
+
+    @Test
+    void aValueOfAnySizeIsSignedDownToItsLastByte() {
+        var domain = new SigningDomain(Hash.ZERO, Ed25519.SCHEME);
+        int largestWhole = SignatureScheme.MAX_MESSAGE_BYTES - domain.message(new Blob(0, 0)).length;
+        assertEquals(SignatureScheme.MAX_MESSAGE_BYTES, domain.message(new Blob(largestWhole, 0)).length);
+
+        for (int size : new int[] {largestWhole, largestWhole + 1, 8 << 20}) {
+            Signature signature = domain.sign(signer, new Blob(size, 0));
+            assertTrue(domain.verify(signer.key(), new Blob(size, 0), signature));
+            assertFalse(domain.verify(signer.key(), new Blob(size, 1), signature));
+        }
+    }
+
+    private record Blob(int zeros, int lastByte) implements Signable {
+        @Override
+        public String purpose() {
+            return "blob/1";
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.raw(new byte[zeros]).u8(lastByte);
+        }
     }
 
     @Test

@@ -1,5 +1,10 @@
 package meridian.replica.restart;
 
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.chain.Block;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -58,15 +63,42 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
     }
 
     public static Plan read(Reader in) {
+        List<Block> blocks = in.list(Integer.MAX_VALUE, Block::read);
+        return read(in, report -> Report.Signed.read(report, tail -> readTail(tail, blocks)));
+    }
+
+    /// In version 1 each report has its own copy of its blocks.
+    public static Plan readVersion1(Reader in) {
+        return read(in, Report.Signed::read);
+    }
+
+    /// The members' tails are much the same, and each may be tens of megabytes. So every block is written once, and the
+    /// reports give its position. Blocks are told apart by their bytes, since those are what a report signs.
+    @Override
+    public void write(Writer out) {
+        var positions = new LinkedHashMap<Bytes, Integer>();
+        var brief = new Writer().u32(reports.size());
+        for (Report.Signed signed : reports) {
+            signed.report()
+                    .write(brief, (tail, block) -> tail.u32(positions.computeIfAbsent(new Bytes(block.encoded()), _ -> positions.size())));
+            brief.put(signed.signature());
+        }
+        out.list(positions.keySet(), (table, block) -> table.raw(block.array()));
+        out.list(handovers).put(banks).raw(brief.toBytes()).put(order);
+    }
+
+    private static Plan read(Reader in, Function<Reader, Report.Signed> report) {
         return new Plan(
                 in.list(EpochChain.MAX_HANDOVERS, Handover::read),
                 ProvenRoster.read(in),
-                in.list(Roster.MAX_BANKS, Report.Signed::read),
+                in.list(Roster.MAX_BANKS, report),
                 Restart.Order.read(in));
     }
 
-    @Override
-    public void write(Writer out) {
-        out.list(handovers).put(banks).list(reports).put(order);
+    /// A tail that repeated a block could make a small file into a report of any size.
+    private static List<Block> readTail(Reader in, List<Block> blocks) {
+        List<Integer> positions = in.list(blocks.size(), position -> position.count(blocks.size() - 1));
+        require(Set.copyOf(positions).size() == positions.size(), "a report holds a block twice");
+        return positions.stream().map(blocks::get).toList();
     }
 }

@@ -1,5 +1,7 @@
 package meridian.replica.restart;
 
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
@@ -32,8 +34,6 @@ public record Report(
         List<Block> tail,
         List<Act.Restart.Seat> offers)
         implements Signable {
-    private static final int MAX_TAIL_BLOCKS = 1 << 16;
-
     /// Not yet known to be valid.
     public record Signed(Report report, Signature signature) implements Writable {
         public Report verified(Roster roster, SigningDomain domain) {
@@ -49,11 +49,15 @@ public record Report(
         }
 
         public static Signed read(Reader in) {
+            return read(in, tail -> tail.list(Integer.MAX_VALUE, Block::read));
+        }
+
+        static Signed read(Reader in, Function<Reader, List<Block>> tail) {
             var report = new Report(
                     Names.read(in),
                     in.u64(),
                     in.optional(Certificate::readCommit),
-                    in.list(MAX_TAIL_BLOCKS, Block::read),
+                    tail.apply(in),
                     in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read));
             return new Signed(report, Signature.read(in));
         }
@@ -88,6 +92,10 @@ public record Report(
 
     @Override
     public void write(Writer out) {
-        out.text(bank).u64(timeMillis).optional(certificate).list(tail).list(offers);
+        write(out, Writer::put);
+    }
+
+    void write(Writer out, BiConsumer<Writer, Block> block) {
+        out.text(bank).u64(timeMillis).optional(certificate).list(tail, block).list(offers);
     }
 }

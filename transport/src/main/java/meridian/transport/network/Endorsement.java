@@ -1,5 +1,6 @@
 package meridian.transport.network;
 
+import meridian.protocol.crypto.CryptoFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -60,7 +61,7 @@ record Endorsement(byte[] tlsKey) implements Signable {
 
     static X509Certificate certify(KeyPair keys, Signer identity) throws GeneralSecurityException, IOException {
         TBSCertificate body = body(keys.getPublic().getEncoded(), identity);
-        var signer = java.security.Signature.getInstance("SHA256withECDSA", NativeCrypto.PROVIDER);
+        var signer = java.security.Signature.getInstance("SHA256withECDSA", NativeCrypto.provider());
         signer.initSign(keys.getPrivate());
         signer.update(body.getEncoded());
         var certificate = new DERSequence(new ASN1Encodable[] {body, ALGORITHM, new DERBitString(signer.sign())});
@@ -77,7 +78,9 @@ record Endorsement(byte[] tlsKey) implements Signable {
             PublicKey identity = PublicKey.read(in);
             var endorsement = new Endorsement(certificate.getPublicKey().getEncoded());
             if (DOMAIN.verify(identity, endorsement, in.whole(Signature::read))) return identity;
-        } catch (RuntimeException e) {
+        } catch (CryptoFailure ours) {
+ throw ours;
+} catch (RuntimeException e) {
             throw new CertificateException("the certificate's endorsement is malformed", e);
         }
         throw new CertificateException("the identity key has not signed the certificate's key");

@@ -30,7 +30,7 @@ final class TlsIdentity {
     TlsIdentity(Signer identity) {
         try {
             // The JDK's curve first builds a table, which is slow in a cold JVM.
-            var generator = KeyPairGenerator.getInstance("EC", NativeCrypto.PROVIDER);
+            var generator = KeyPairGenerator.getInstance("EC", NativeCrypto.provider());
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keys = generator.generateKeyPair();
             X509Certificate certificate = Endorsement.certify(keys, identity);

@@ -23,10 +23,8 @@ public final class SecretFiles {
 
     /// Writes a new secret durably. It never replaces one: a lost key cannot be made again.
     public static void create(Path file, String secret) {
-        try (FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), ownerOnly())) {
-            ByteBuffer bytes = UTF_8.encode(secret + "\n");
-            while (bytes.hasRemaining()) channel.write(bytes);
-            channel.force(true);
+        try {
+ DurableFiles.write(file, (secret + "\n").getBytes(UTF_8), ownerOnly());
         } catch (IOException e) {
             throw new StartupException("bad_secret_file", "cannot create " + file + ": " + e);
         }
@@ -45,9 +43,9 @@ public final class SecretFiles {
         }
     }
 
-    /// Creates `folder` and its missing parents for their owner alone.
+    /// Creates `folder` and its missing parents, durably and for their owner alone.
     public static void createFolder(Path folder) throws IOException {
-        Files.createDirectories(folder, permissions("rwx------"));
+        DurableFiles.createFolder(folder, permissions("rwx------"));
     }
 
     /// The permissions with which to create a file.

@@ -1,0 +1,84 @@
+package meridian.transport.process;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+
+/// Changes to files and folders that survive a power cut once they return. A file's name is part of its folder, and
+/// syncing the file does not save it, so each of these also syncs the folders whose names it changes.
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /// Writes a file that must not exist.
+    public static void write(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
+        Files.write(Files.createFile(file, attributes), content, WRITE);
+        keep(file);
+    }
+
+    /// In one step: a reader or a crash sees the old content or the new.
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path partial = file.resolveSibling(file.getFileName() + ".new");
+        sync(Files.write(partial, content));
+        move(partial, file);
+    }
+
+    /// Renames what is already durable, in one step.
+    public static void move(Path from, Path to) throws IOException {
+        Files.move(from, to, ATOMIC_MOVE);
+        sync(folderOf(to));
+        if (!folderOf(from).equals(folderOf(to))) sync(folderOf(from));
+    }
+
+    /// Deletes a file, if it exists, so that no power cut brings it back.
+    public static void delete(Path file) throws IOException {
+        if (Files.deleteIfExists(file)) sync(folderOf(file));
+    }
+
+    /// Creates `folder` and its missing parents.
+    public static void createFolder(Path folder, FileAttribute<?>... attributes) throws IOException {
+        Path existing = folder.toAbsolutePath();
+        while (!Files.exists(existing)) existing = folderOf(existing);
+        Files.createDirectories(folder, attributes);
+        for (Path made = folder.toAbsolutePath(); !made.equals(existing); made = folderOf(made)) sync(folderOf(made));
+    }
+
+    /// Copies a file or a whole folder, for its owner alone.
+    public static void copy(Path source, Path target) throws IOException {
+        if (Files.isDirectory(source)) {
+            SecretFiles.createFolder(target);
+            try (Stream<Path> children = Files.list(source)) {
+                for (Path child : children.toList()) copy(child, target.resolve(child.getFileName()));
+            }
+        } else {
+            Files.copy(source, target);
+            Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-------"));
+        }
+        keep(target);
+    }
+
+    /// Makes durable, with its name, what a library wrote, or a process that may have died before it could sync.
+    public static void keep(Path fileOrFolder) throws IOException {
+        sync(fileOrFolder);
+        sync(folderOf(fileOrFolder));
+    }
+
+    /// Syncs a file's contents, or a folder's list of names.
+    public static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path folderOf(Path path) {
+        Path absolute = path.toAbsolutePath();
+        Path parent = absolute.getParent();
+        return parent == null ? absolute : parent;
+    }
+}
