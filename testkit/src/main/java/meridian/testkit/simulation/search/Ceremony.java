@@ -1,5 +1,8 @@
 package meridian.testkit.simulation.search;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 
 import java.time.Duration;
@@ -35,6 +38,8 @@ public final class Ceremony {
     private final Roster roster;
     private final EpochChain founding;
     private final long nowMillis;
+    private UnaryOperator<Report> retold = UnaryOperator.identity();
+    private @Nullable Plan lastPlan;
 
     /// Every node of the roster takes part, with whatever its disk holds.
     public Ceremony(Consortium consortium, Dice dice) {
@@ -44,6 +49,12 @@ public final class Ceremony {
         this.founding = EpochChain.of(consortium.genesis(), consortium.domain().scheme());
         this.nowMillis =
                 consortium.chain().commitAt(consortium.chain().height()).timeMillis();
+    }
+
+    /// Has each bank change its report before it signs it.
+    public Ceremony reporting(UnaryOperator<Report> change) {
+        retold = change;
+        return this;
     }
 
     /// Holds the ceremony and starts everything, and says whether the run can go on. It cannot if the plan rightly
@@ -66,6 +77,7 @@ public final class Ceremony {
                 .orElseThrow();
         boolean lostHistory = consortium.firstMissingBlock() <= newestBlock(planner);
         Plan plan = planner.whileStopped(stopped -> new Rehearsal(stopped, nowMillis).plan(reports, List.of()));
+        lastPlan = plan;
         CERTIFIED_IS_TRUE.require(
                 plan.last().height() > consortium.height(),
                 () -> "the ceremony ends at " + plan.last() + ", though " + consortium.height() + " was certified");
@@ -80,6 +92,11 @@ public final class Ceremony {
         nodes().forEach(Host::start);
         consortium.banks().forEach(bank -> bank.gateway().start());
         return true;
+    }
+
+    /// The plan that [#hold] drew up.
+    public Plan plan() {
+        return requireNonNull(lastPlan);
     }
 
     /// A node that has fetched a state and no block since refuses to plan, and says to name another.
@@ -100,7 +117,7 @@ public final class Ceremony {
                 return !node.isWatcher() && offers.add(new Act.Restart.Seat(node.name(), stopped.replaceVotingKey()));
             });
         }
-        Report report = held.report(bank.name(), nowMillis, offers);
+        Report report = retold.apply(held.report(bank.name(), nowMillis, offers));
         return new Report.Signed(report, approval(report, bank).signature());
     }
 
