@@ -1,6 +1,5 @@
 package meridian.cli;
 
-import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.DurableFiles;
 
 /// The files that banks pass to each other. None holds a secret, and any may come from a hostile bank.
 public final class PublicFiles {

@@ -1,9 +1,7 @@
 package meridian.cli.backup;
 
-import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,10 +14,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
-import meridian.transport.process.DurableFiles;
 import meridian.cli.Progress;
 import meridian.node.SpareLabel;
 import meridian.protocol.crypto.Hash;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +60,8 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     /// Writes the list, without which the folder is no backup.
     void seal(Hash ledger, String found) throws IOException {
         var lines = Stream.concat(Stream.of(FORMAT + ledger, found), files.stream());
-        DurableFiles.replace(folder.resolve(LIST), lines.collect(joining("\n", "", "\n")).getBytes(UTF_8));
+        DurableFiles.replace(
+                folder.resolve(LIST), lines.collect(joining("\n", "", "\n")).getBytes(UTF_8));
     }
 
     /// Opens a backup that is complete and of this ledger.

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.cli.CommandFailure;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Grant;

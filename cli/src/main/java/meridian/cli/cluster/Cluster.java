@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.genesis.Genesis;
 import meridian.transport.process.SecretFiles;

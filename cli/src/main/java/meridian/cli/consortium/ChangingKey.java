@@ -3,8 +3,8 @@ package meridian.cli.consortium;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import meridian.transport.process.DurableFiles;
 import meridian.protocol.crypto.Signer;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of

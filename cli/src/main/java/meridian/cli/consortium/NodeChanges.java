@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import meridian.cli.CommandFailure;
-import meridian.transport.process.DurableFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -24,6 +23,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.transport.process.DurableFiles;
 
 /// Changes a node's identity key or address, on the ledger and in its files.
 ///

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
-import meridian.transport.process.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -33,6 +32,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.transport.http.HttpSettings;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package meridian.cli.layout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import meridian.transport.process.DurableFiles;
+
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
@@ -41,7 +41,9 @@ final class HttpCertificate {
             var generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keys = generator.generateKeyPair();
-            DurableFiles.replace(certificateFile, pem("CERTIFICATE", certify(keys, hosts).getEncoded()).getBytes(UTF_8));
+            DurableFiles.replace(
+                    certificateFile,
+                    pem("CERTIFICATE", certify(keys, hosts).getEncoded()).getBytes(UTF_8));
             SecretFiles.create(keyFile, pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("this JDK cannot make a P-256 certificate", e);

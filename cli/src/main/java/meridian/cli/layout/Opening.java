@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.cli.CommandFailure;
-import meridian.transport.process.DurableFiles;
 import meridian.cli.Progress;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.genesis.OpeningState;
 import meridian.protocol.operation.AccountId;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.transport.process.DurableFiles;
 
 /// A new ledger's banks, currency and opening balances.
 public record Opening(Spellings spellings, OpeningBalances balances) {

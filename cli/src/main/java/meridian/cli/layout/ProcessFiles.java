@@ -6,7 +6,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import meridian.cli.DurableFiles;
+import meridian.transport.process.DurableFiles;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;

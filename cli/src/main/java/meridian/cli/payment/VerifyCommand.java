@@ -1,6 +1,5 @@
 package meridian.cli.payment;
 
-import meridian.protocol.wire.MalformedException;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +12,7 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
+import meridian.protocol.wire.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.cli.CommandFailure;
-import meridian.transport.process.DurableFiles;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -24,6 +23,7 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
+import meridian.transport.process.DurableFiles;
 
 /// A bank's first step in a restart: it stops believing the old committee, for good, and hands in what it holds.
 ///

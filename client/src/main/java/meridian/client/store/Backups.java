@@ -1,14 +1,12 @@
 package meridian.client.store;
 
-import meridian.transport.process.DurableFiles;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;

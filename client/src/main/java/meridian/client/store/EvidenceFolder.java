@@ -1,12 +1,12 @@
 package meridian.client.store;
 
-import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.crypto.Sha256;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.StartupException;
 
 /// One file for each piece of evidence, named by its hash. Unlike the index it cannot be rebuilt, and a damaged file

@@ -1,6 +1,5 @@
 package meridian.client.store;
 
-import meridian.transport.process.DurableFiles;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
+import meridian.transport.process.DurableFiles;
 
 /// The last proven roster. It only says where to connect, so losing it costs nothing while any founding node remains.
 record KeptRoster(Path file) {

@@ -1,17 +1,15 @@
 package meridian.node.platform;
 
-import meridian.transport.process.DurableFiles;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.replica.port.Disk;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
 
@@ -96,8 +94,8 @@ public final class FileDisk implements Disk {
     }
 
     private static Path syncFolder(Path folder) throws IOException {
- DurableFiles.sync(folder);
- return folder;
+        DurableFiles.sync(folder);
+        return folder;
     }
 
     interface Operation<T> {

@@ -1,7 +1,5 @@
 package meridian.protocol.json;
 
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.StreamReadConstraints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -14,7 +12,9 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;

@@ -1,9 +1,8 @@
 package meridian.protocol.crypto;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import java.util.SplittableRandom;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigInteger;
@@ -11,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.SplittableRandom;
 import meridian.protocol.wire.Writer;
 import org.junit.jupiter.api.Test;
 

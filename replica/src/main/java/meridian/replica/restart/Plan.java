@@ -1,15 +1,14 @@
 package meridian.replica.restart;
 
-import meridian.protocol.wire.Bytes;
-import meridian.protocol.chain.Block;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import meridian.protocol.act.Act;
+import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Member;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
@@ -17,6 +16,7 @@ import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -80,7 +80,10 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
         var brief = new Writer().u32(reports.size());
         for (Report.Signed signed : reports) {
             signed.report()
-                    .write(brief, (tail, block) -> tail.u32(positions.computeIfAbsent(new Bytes(block.encoded()), _ -> positions.size())));
+                    .write(
+                            brief,
+                            (tail, block) -> tail.u32(
+                                    positions.computeIfAbsent(new Bytes(block.encoded()), _ -> positions.size())));
             brief.put(signed.signature());
         }
         out.list(positions.keySet(), (table, block) -> table.raw(block.array()));

@@ -1,10 +1,10 @@
 package meridian.replica.restart;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Signable;

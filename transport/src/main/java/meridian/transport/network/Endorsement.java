@@ -1,6 +1,5 @@
 package meridian.transport.network;
 
-import meridian.protocol.crypto.CryptoFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -8,6 +7,7 @@ import java.security.KeyPair;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import meridian.protocol.crypto.CryptoFailure;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.NativeCrypto;
@@ -79,8 +79,8 @@ record Endorsement(byte[] tlsKey) implements Signable {
             var endorsement = new Endorsement(certificate.getPublicKey().getEncoded());
             if (DOMAIN.verify(identity, endorsement, in.whole(Signature::read))) return identity;
         } catch (CryptoFailure ours) {
- throw ours;
-} catch (RuntimeException e) {
+            throw ours;
+        } catch (RuntimeException e) {
             throw new CertificateException("the certificate's endorsement is malformed", e);
         }
         throw new CertificateException("the identity key has not signed the certificate's key");

@@ -1,12 +1,8 @@
 package meridian.transport.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -24,7 +20,7 @@ public final class SecretFiles {
     /// Writes a new secret durably. It never replaces one: a lost key cannot be made again.
     public static void create(Path file, String secret) {
         try {
- DurableFiles.write(file, (secret + "\n").getBytes(UTF_8), ownerOnly());
+            DurableFiles.write(file, (secret + "\n").getBytes(UTF_8), ownerOnly());
         } catch (IOException e) {
             throw new StartupException("bad_secret_file", "cannot create " + file + ": " + e);
         }
