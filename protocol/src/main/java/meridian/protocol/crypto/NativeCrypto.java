@@ -10,6 +10,8 @@ public final class NativeCrypto {
 
     private NativeCrypto() {}
 
+    /// The provider, ready for use.
+    ///
     /// @throws CryptoFailure if its library could not be loaded
     public static Provider provider() {
         Throwable failure = PROVIDER.getLoadingError();

@@ -87,16 +87,29 @@ class LargestBacklogTest {
                 .mapToObj(consortium.chain()::blockAt)
                 .toList());
         int bank = alice.bank().index();
-        Signer key = consortium.keyring().signerOf(consortium.roster().bank(bank).paymentKeys().getFirst());
+        Signer key = consortium
+                .keyring()
+                .signerOf(consortium.roster().bank(bank).paymentKeys().getFirst());
         var transfer = new Operation.Transfer(new UUID(1, 1), alice.id(), bob.id(), 1);
         byte[] packed = Operations.pack(bank, Collections.nCopies(Limits.BATCH_OPERATIONS, transfer));
         Batch batch = Batch.after(
-                new ChainHead(1, Hash.ZERO, Hash.ZERO), consortium.domain(), key, bank, packed, Limits.BATCH_OPERATIONS);
+                new ChainHead(1, Hash.ZERO, Hash.ZERO),
+                consortium.domain(),
+                key,
+                bank,
+                packed,
+                Limits.BATCH_OPERATIONS);
         List<Batch> full = Collections.nCopies(Limits.BLOCK_BYTES / batch.sizeBytes(), batch);
         for (long bytes = 0; bytes < BACKLOG_BYTES; bytes += chain.getLast().sizeBytes()) {
             Block last = chain.getLast();
             chain.add(Block.of(
-                    1, last.header().view(), last.height() + 1, last.hash(), last.header().timeMillis(), full, List.of()));
+                    1,
+                    last.header().view(),
+                    last.height() + 1,
+                    last.hash(),
+                    last.header().timeMillis(),
+                    full,
+                    List.of()));
         }
         return chain;
     }

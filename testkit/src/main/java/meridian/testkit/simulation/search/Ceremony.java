@@ -1,14 +1,13 @@
 package meridian.testkit.simulation.search;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Signable;
@@ -27,6 +26,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.machine.Dice;
+import org.jspecify.annotations.Nullable;
 
 /// The banks' four steps of a restart ceremony, with the production code that the commands call.
 public final class Ceremony {
