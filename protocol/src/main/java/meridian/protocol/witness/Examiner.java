@@ -1,5 +1,9 @@
 package meridian.protocol.witness;
 
+import meridian.protocol.committee.Peer;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -96,12 +100,28 @@ final class Examiner {
         slot.waiting.addAll(deferred);
     }
 
-    /// A host that lags has no result yet. Checking a quorum's COMMITs is cheaper than passing on all that it hears.
+    /// A host that lags has no result yet, and no time to check and pass on all that it hears. If f+1 members have sent
+    /// it the same COMMIT themselves, one of them is honest. Otherwise it takes a quorum's signatures.
     private void inferResult(Slot slot, Committee committee) {
+        slot.result = vouchedFor(slot, committee);
+        if (slot.result != null) return;
         List<Signed<?>> commits = slot.commits();
         if (commits.size() < committee.quorum()) return;
         Certificate<Commit> certificate = certify(commits, committee);
         if (certificate != null) slot.result = certificate.statement();
+    }
+
+    private static @Nullable Commit vouchedFor(Slot slot, Committee committee) {
+        var senders = new HashMap<Commit, Set<Peer>>();
+        for (Slot.Waiting entry : slot.waiting) {
+            if (entry.signed().statement() instanceof Commit commit
+                    && entry.from() instanceof Peer.Node sender
+                    && committee.seatOf(sender.name()) == entry.signed().seat()) {
+                Set<Peer> backers = senders.computeIfAbsent(commit, _ -> new HashSet<>());
+                if (backers.add(sender) && backers.size() > committee.faults()) return commit;
+            }
+        }
+        return null;
     }
 
     private void noteAgreeing(Signed<?> signed, Slot slot, Dossier dossier, long nowNanos) {

@@ -48,7 +48,7 @@ final class Slot {
     /// The view of the result's block.
     long view = UNKNOWN_VIEW;
 
-    /// Whether the result is the host's own, and not one inferred from a quorum of waiting COMMITs.
+    /// Whether the result is the host's own, and not one inferred from waiting COMMITs.
     boolean ownResult;
 
     private byte[] packed = NOTHING;

@@ -14,6 +14,7 @@ record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Host
         for (Dossier dossier : dossiers.all()) {
             Signed<?> latest = dossier.latestAgreeing;
             if (latest == null || charges.covers(latest)) continue;
+            dossier.untraced.removeIf(this::isOwnResult);
             var vouching = (Commit) latest.statement();
             Signed<?> stray = dossier.nextToTrace(vouching.height());
             Signed<?> later = stray == null ? null : genuineCopyOf(latest);
@@ -28,6 +29,12 @@ record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Host
                             charges.press(new Misbehaviour(stray, later, divergence));
                     }));
         }
+    }
+
+    /// It was a stray only because the host lagged.
+    private boolean isOwnResult(Signed<?> commit) {
+        Slot slot = window.find(Place.of(commit.statement()));
+        return slot != null && slot.ownResult && slot.agrees(commit.statement());
     }
 
     /// A liar may follow each COMMIT with a copy whose signature is spoilt.
