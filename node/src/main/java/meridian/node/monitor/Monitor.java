@@ -1,5 +1,6 @@
 package meridian.node.monitor;
 
+import meridian.protocol.message.Lane;
 import static java.util.stream.Collectors.toSet;
 
 import java.lang.System.Logger.Level;
@@ -66,7 +67,11 @@ public final class Monitor {
             @Override
             public void receive(Peer from, Message message) {
                 receiver.receive(from, message);
-                census.receive(from, message);
+                census.receive(from, message); }
+
+            @Override
+            public boolean wants(Peer from, Lane lane) {
+                return receiver.wants(from, lane);
             }
 
             @Override

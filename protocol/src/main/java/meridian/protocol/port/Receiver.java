@@ -1,5 +1,6 @@
 package meridian.protocol.port;
 
+import meridian.protocol.message.Lane;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Message;
 
@@ -7,6 +8,11 @@ import meridian.protocol.message.Message;
 /// posts the rest to its loop.
 public interface Receiver {
     void receive(Peer from, Message message);
+
+    /// Whether what this peer sends on this lane is of any use just now. If not, it is dropped without being decoded.
+    default boolean wants(Peer from, Lane lane) {
+        return true;
+    }
 
     default void connected(Peer peer) {}
 

@@ -1,5 +1,6 @@
 package meridian.testkit.adversary;
 
+import meridian.protocol.message.Lane;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -92,7 +93,11 @@ public final class Hijack {
             @Override
             public void receive(Peer from, Message message) {
                 Grip hostile = grip;
-                if (hostile == null || hostile.admits(from, message)) honest.receive(from, message);
+                if (hostile == null || hostile.admits(from, message)) honest.receive(from, message); }
+
+            @Override
+            public boolean wants(Peer from, Lane lane) {
+                return honest.wants(from, lane);
             }
 
             @Override

@@ -65,6 +65,7 @@ final class Connection extends ByteToMessageDecoder {
 
     private final Endpoint endpoint;
     private final Channel channel;
+    private final Lane lane;
     private final Traffic traffic;
     private final Owner owner;
     private final boolean dialled;
@@ -81,6 +82,7 @@ final class Connection extends ByteToMessageDecoder {
     private Connection(Endpoint endpoint, Channel channel, Lane lane, boolean dialled, Owner owner) {
         this.endpoint = endpoint;
         this.channel = channel;
+        this.lane = lane;
         this.traffic = endpoint.traffic(lane);
         this.dialled = dialled;
         this.owner = owner;
@@ -222,6 +224,7 @@ final class Connection extends ByteToMessageDecoder {
         int bytes = payload.remaining();
         traffic.receivedMessages.increment();
         traffic.receivedBytes.add(Frames.HEADER_BYTES + bytes);
+        if (!endpoint.receiver().wants(from.hello.sender(), lane)) return;
         Message message = Messages.decode(payload);
         backlog.deliver(MESSAGE_COST_BYTES + bytes, () -> endpoint.receiver().receive(from.hello.sender(), message));
         if (backlog.isFull()) paceReading();
