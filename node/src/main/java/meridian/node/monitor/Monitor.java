@@ -1,6 +1,5 @@
 package meridian.node.monitor;
 
-import meridian.protocol.message.Lane;
 import static java.util.stream.Collectors.toSet;
 
 import java.lang.System.Logger.Level;
@@ -13,6 +12,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Receiver;
@@ -67,7 +67,8 @@ public final class Monitor {
             @Override
             public void receive(Peer from, Message message) {
                 receiver.receive(from, message);
-                census.receive(from, message); }
+                census.receive(from, message);
+            }
 
             @Override
             public boolean wants(Peer from, Lane lane) {

@@ -40,6 +40,11 @@ public sealed interface FollowMessage extends Message {
         return Lane.DATA;
     }
 
+    /// The size of the parts whose length the sender chooses.
+    default long contentBytes() {
+        return 0;
+    }
+
     /// Asks for an [Offer].
     ///
     /// @param epoch the newest that the sender knows
@@ -67,6 +72,11 @@ public sealed interface FollowMessage extends Message {
         @Override
         public List<Signed<?>> statements() {
             return newest == null ? List.of() : List.copyOf(newest.signed());
+        }
+
+        @Override
+        public long contentBytes() {
+            return sizeOf(handovers);
         }
 
         static Offer read(Reader in) {
@@ -134,6 +144,11 @@ public sealed interface FollowMessage extends Message {
     record Blocks(
             long first, boolean follows, boolean partial, List<Handover> handovers, List<Bytes> records, Anchor anchor)
             implements FollowMessage {
+        /// The height of the last record.
+        public long last() {
+            return first + records.size() - 1;
+        }
+
         public int sizeBytes() {
             return records.stream().mapToInt(Bytes::size).sum();
         }
@@ -146,6 +161,11 @@ public sealed interface FollowMessage extends Message {
         @Override
         public List<Signed<?>> statements() {
             return List.copyOf(anchor.certificate().signed());
+        }
+
+        @Override
+        public long contentBytes() {
+            return sizeBytes() + sizeOf(handovers);
         }
 
         static Blocks read(Reader in) {
@@ -198,6 +218,11 @@ public sealed interface FollowMessage extends Message {
             return List.copyOf(anchor.certificate().signed());
         }
 
+        @Override
+        public long contentBytes() {
+            return content.size();
+        }
+
         public static Manifest read(Reader in) {
             return new Manifest(Anchor.read(in), readBytes(in));
         }
@@ -217,6 +242,11 @@ public sealed interface FollowMessage extends Message {
 
     record Chunk(long height, int index, Bytes content) implements FollowMessage {
         @Override
+        public long contentBytes() {
+            return content.size();
+        }
+
+        @Override
         public Lane lane() {
             return Lane.BULK;
         }
@@ -233,6 +263,12 @@ public sealed interface FollowMessage extends Message {
         public void write(Writer out) {
             out.u64(height);
         }
+    }
+
+    private static long sizeOf(List<Handover> handovers) {
+        return handovers.stream()
+                .mapToLong(handover -> handover.encoded().length)
+                .sum();
     }
 
     private static Bytes readBytes(Reader in) {

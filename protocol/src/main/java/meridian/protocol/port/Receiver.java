@@ -1,7 +1,7 @@
 package meridian.protocol.port;
 
-import meridian.protocol.message.Lane;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 
 /// Hears from the network, on any thread and on several at once. It may run checks that need no state there, and

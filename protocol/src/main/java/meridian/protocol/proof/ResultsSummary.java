@@ -3,6 +3,8 @@ package meridian.protocol.proof;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -22,7 +24,9 @@ public record ResultsSummary(TreeRoot batches, TreeRoot feeds, TreeRoot bankName
     }
 
     public static ResultsSummary read(Reader in) {
-        return new ResultsSummary(TreeRoot.read(in), TreeRoot.read(in), TreeRoot.read(in));
+        var summary = new ResultsSummary(TreeRoot.read(in), TreeRoot.read(in), TreeRoot.read(in));
+        MalformedException.require(summary.bankNames.leaves() <= Roster.MAX_BANKS, "there are too many banks");
+        return summary;
     }
 
     @Override

@@ -1,15 +1,15 @@
 package meridian.protocol.witness;
 
-import meridian.protocol.committee.Peer;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;

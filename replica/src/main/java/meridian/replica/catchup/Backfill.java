@@ -26,7 +26,7 @@ final class Backfill {
     private static final int PAGE_HEIGHTS_WHEN_IDLE = 1024;
     private static final int TIMEOUT_PATIENCES = 4;
 
-    private record Request(Peer.Node peer, long first, long nanos) {}
+    private record Request(Peer.Node peer, long first, long last, long nanos) {}
 
     private final Context context;
     private final Loop loop;
@@ -87,10 +87,13 @@ final class Backfill {
     }
 
     void onBlocks(Peer.Node from, Blocks message) {
-        if (!answers(from, message.first())) return;
+        Request asked = request;
+        if (asked == null || !answers(from, message.first())) return;
         try {
+            MalformedException.require(message.last() <= asked.last(), "these blocks were not asked for");
             List<StoredBlock> blocks = verifier.toStore(message);
             request = null;
+            if (trickles(asked, message)) failures++;
             pausing = true;
             int bytes = message.sizeBytes();
             pageHeights = bytes / blocks.size() < 4096 ? PAGE_HEIGHTS_WHEN_IDLE : PAGE_HEIGHTS;
@@ -104,7 +107,7 @@ final class Backfill {
                 }
                 store.backfill(blocks);
                 checkSigned();
-                loop.after(Pacer.nanosFor(bytes, context.settings().backfillBytesPerSecond()), this::resume);
+                loop.after(bytes * 1_000_000_000L / context.settings().backfillBytesPerSecond(), this::resume);
             });
         } catch (MalformedException e) {
             shunned.forLie(from, e);
@@ -114,6 +117,13 @@ final class Backfill {
 
     void onDeclined(Peer.Node from, NoBlocks message) {
         if (answers(from, message.first())) fail();
+    }
+
+    /// A true answer that is late or small keeps no peer in its place, or it could draw the work out for ever.
+    private boolean trickles(Request asked, Blocks answer) {
+        boolean isFull = answer.last() == asked.last()
+                || answer.sizeBytes() >= context.settings().replyBytes() / 2;
+        return !isFull || loop.nanoTime() - asked.nanos() > context.patienceNanos();
     }
 
     private boolean answers(Peer.Node from, long first) {
@@ -142,8 +152,8 @@ final class Backfill {
         if (keepers.isEmpty()) return;
         HeightRange gap = gaps.get(Math.floorMod(failures / keepers.size(), gaps.size()));
         Peer.Node peer = keepers.get(Math.floorMod(failures, keepers.size()));
-        request = new Request(peer, gap.first(), loop.nanoTime());
         long last = Math.min(gap.last(), gap.first() + pageHeights - 1);
+        request = new Request(peer, gap.first(), last, loop.nanoTime());
         context.send(peer, new WantBlocks(context.epoch(), gap.first(), last));
     }
 }

@@ -30,8 +30,8 @@ final class BlockFetcher {
     private static final double WATCHER_BRISK_SPEED = 1.1;
     /// A pace is hard to judge from a few large messages, and each change of source wastes one.
     private static final int LAGGING_WATCHER_PATIENCES = 6;
-    /// So many peers must lack the next block before a state transfer skips it, so that no liar can force one.
-    private static final int DECLINES_FOR_GONE = 3;
+    /// After this long, the core and standby nodes that have not answered a probe are taken to be down.
+    private static final int CANVASS_PATIENCES = 6;
 
     /// A height that was known to be certified at some time, and this node's ledger time then.
     private record Due(long height, long sinceNanos, long ownTimeMillis) {}
@@ -48,6 +48,7 @@ final class BlockFetcher {
     private volatile Peer.@Nullable Node source;
     private volatile boolean nextBlockIsGone;
     private @Nullable Due due;
+    private long firstLackNanos;
     private long fetchedHeight;
     private long askedNanos;
     private long progressNanos;
@@ -125,7 +126,7 @@ final class BlockFetcher {
     void onBlocks(Peer.Node from, Blocks message) {
         // If the answer to an earlier request counted, one repeated request would have all later blocks sent twice.
         if (!asked.remove(from, message.first()) || !context.status().isFollowing()) return;
-        long last = message.first() + message.records().size() - 1;
+        long last = message.last();
         long next = reachedHeight() + 1;
         if (message.first() <= next && last >= next) accept(from, withoutBlocksBelow(next, message), last);
         pull();
@@ -133,10 +134,19 @@ final class BlockFetcher {
 
     void onDeclined(Peer.Node from, NoBlocks message) {
         if (message.first() != reachedHeight() + 1 || asked.remove(from) == null) return;
-        if (!message.busy()) lackingNext.add(from);
-        nextBlockIsGone = lackingNext.size() >= Math.min(DECLINES_FOR_GONE, sources.answering(_ -> true));
+        if (!message.busy() && context.mayHoldSeat(from)) countLack(from);
         giveUpOn(from);
         pull();
+    }
+
+    /// A state transfer skips the next block once f+1 core or standby nodes lack it, or all that can be reached, so
+    /// that no liars can force one. Any number of watchers may lie, and honest ones keep only a tail.
+    private void countLack(Peer.Node peer) {
+        if (lackingNext.isEmpty()) firstLackNanos = loop.nanoTime();
+        lackingNext.add(peer);
+        boolean isCanvassed = loop.nanoTime() - firstLackNanos > CANVASS_PATIENCES * context.patienceNanos();
+        nextBlockIsGone = lackingNext.size() > context.faults()
+                || (isCanvassed && lackingNext.size() >= sources.answering(context::mayHoldSeat));
     }
 
     void onDisconnected(Peer.Node peer) {

@@ -1,5 +1,7 @@
 package meridian.replica.catchup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,7 +18,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.replica.storage.BlockStore;
 
 /// Answers requests for blocks from the block log, on the storage loop. Followers at the tip are answered together, in
-/// rounds; all others take turns behind a [Pacer]. Records are sent as stored, without decoding.
+/// rounds; all others take turns as [BulkAnswers]. Records are sent as stored, without decoding.
 final class BlockServer {
     private static final int GUESTS_OF_A_MEMBER = 1;
     private static final int GUESTS_OF_A_FOLLOWER = 4;
@@ -29,9 +31,12 @@ final class BlockServer {
     private final Context context;
     private final BlockStore store;
     private final Loop loop;
-    private final Pacer pacer;
+    private final BulkAnswers<Asker> bulk;
     private final Guests guests = new Guests();
     private final Map<Peer.Node, WantBlocks> held = new LinkedHashMap<>();
+
+    /// The newest request of each asker that waits for its turn.
+    private final Map<Asker, WantBlocks> queued = new HashMap<>();
     /// For each follower that was last sent all there was, the height that it should ask for next.
     private final Map<Peer.Node, Long> atTip = new HashMap<>();
 
@@ -42,7 +47,7 @@ final class BlockServer {
         this.context = context;
         this.store = context.follower().blocks();
         this.loop = store.loop();
-        this.pacer = new Pacer(loop, 1, context::bulkBytesPerSecond);
+        this.bulk = new BulkAnswers<>(context, loop, 1);
         this.lastRoundNanos = loop.nanoTime();
         store.afterAppend(this::scheduleRound);
     }
@@ -55,8 +60,16 @@ final class BlockServer {
             held.put(from, request);
             if (request.first() <= store.newestHeight()) scheduleRound();
         } else {
-            pacer.submit(new Asker(from, request.follows()), () -> answer(request, List.of(from)));
+            queue(new Asker(from, request.follows()), request);
         }
+    }
+
+    private void queue(Asker asker, WantBlocks request) {
+        if (queued.put(asker, request) != null) return;
+        bulk.submit(
+                asker,
+                () -> answer(requireNonNull(queued.remove(asker)), List.of(asker.peer())),
+                () -> queued.remove(asker));
     }
 
     /// The nodes that may vote are few, and so are a node's children. That bounds its work for any number of

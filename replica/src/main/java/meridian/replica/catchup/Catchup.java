@@ -1,9 +1,13 @@
 package meridian.replica.catchup;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.flow.Mailbox;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.Message;
@@ -31,6 +35,15 @@ public final class Catchup implements Part {
     /// with the square of their number, just when they are short of CPU.
     private static final int SLOW_WATCHER_NEIGHBOURS = 10;
 
+    /// For each peer, which is twice what an honest one asks for. A few bytes ask for a page of handovers.
+    private static final int OFFERS_PER_SECOND = 16;
+
+    /// What a message is charged beside its content. An honest peer never has more under way than it was asked for.
+    private static final int MESSAGE_BYTES = 256 << 10;
+
+    private static final int SHARE_BYTES = 12 << 20;
+    private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+
     private static final int TICKS_PER_ROUND = 4;
     private static final Duration FRESH = Duration.ofSeconds(3);
 
@@ -44,7 +57,10 @@ public final class Catchup implements Part {
     private final StateTransfer transfer;
     private final BlockServer blockServer;
     private final SnapshotServer snapshotServer;
-    private final Inbox inbox = new Inbox();
+    private final Mailbox<Peer.Node> toCatchup;
+    private final Mailbox<Peer.Node> toStorage;
+    private final Mailbox<Peer.Node> toSnapshots;
+    private final Map<Peer.Node, TokenBucket> offersByPeer = new HashMap<>();
     private int ticks;
     private volatile boolean confirmedByMembers;
 
@@ -55,6 +71,9 @@ public final class Catchup implements Part {
         this.follower = follower;
         context = new Context(platform, follower);
         loop = platform.loop("catchup");
+        toCatchup = new Mailbox<>(loop, SHARE_BYTES, MAX_WAIT);
+        toStorage = new Mailbox<>(follower.blocks().loop(), SHARE_BYTES, MAX_WAIT);
+        toSnapshots = new Mailbox<>(follower.snapshots().loop(), SHARE_BYTES, MAX_WAIT);
         sources = new Sources(context, loop);
         fetcher = new BlockFetcher(context, loop, sources);
         keeper = new Keeper(context, identity);
@@ -75,24 +94,20 @@ public final class Catchup implements Part {
     @Override
     public void receive(Peer sender, Message message) {
         if (!(sender instanceof Peer.Node from) || !(message instanceof FollowMessage follow)) return;
-        Loop snapshots = follower.snapshots().loop();
+        long bytes = MESSAGE_BYTES + follow.contentBytes();
         switch (follow) {
-            case FollowMessage.Probe probe -> inbox.post(loop, from, () -> offer(from, probe.epoch()));
-            case Offer offer -> inbox.post(loop, from, () -> onOffer(from, offer));
-            case FollowMessage.WantBlocks want ->
-                inbox.post(follower.blocks().loop(), from, () -> blockServer.onRequest(from, want));
-            case FollowMessage.Blocks blocks ->
-                inbox.post(loop, from, blocks.sizeBytes(), () -> onBlocks(from, blocks));
-            case FollowMessage.NoBlocks no -> inbox.post(loop, from, () -> onDeclined(from, no));
+            case FollowMessage.Probe probe -> toCatchup.post(from, bytes, () -> offer(from, probe.epoch()));
+            case Offer offer -> toCatchup.post(from, bytes, () -> onOffer(from, offer));
+            case FollowMessage.Blocks blocks -> toCatchup.post(from, bytes, () -> onBlocks(from, blocks));
+            case FollowMessage.NoBlocks no -> toCatchup.post(from, bytes, () -> onDeclined(from, no));
+            case FollowMessage.WantBlocks want -> toStorage.post(from, bytes, () -> blockServer.onRequest(from, want));
             case FollowMessage.WantManifest want ->
-                inbox.post(snapshots, from, () -> snapshotServer.onRequest(from, want));
+                toSnapshots.post(from, bytes, () -> snapshotServer.onRequest(from, want));
             case FollowMessage.WantChunk want ->
-                inbox.post(snapshots, from, () -> snapshotServer.onRequest(from, want));
-            case FollowMessage.Manifest head ->
-                inbox.post(snapshots, from, head.content().size(), () -> transfer.onManifest(from, head));
-            case FollowMessage.Chunk chunk ->
-                inbox.post(snapshots, from, chunk.content().size(), () -> transfer.onChunk(from, chunk));
-            case FollowMessage.NoSnapshot no -> inbox.post(snapshots, from, () -> transfer.onDeclined(from, no));
+                toSnapshots.post(from, bytes, () -> snapshotServer.onRequest(from, want));
+            case FollowMessage.Manifest head -> toSnapshots.post(from, bytes, () -> transfer.onManifest(from, head));
+            case FollowMessage.Chunk chunk -> toSnapshots.post(from, bytes, () -> transfer.onChunk(from, chunk));
+            case FollowMessage.NoSnapshot no -> toSnapshots.post(from, bytes, () -> transfer.onDeclined(from, no));
         }
     }
 
@@ -103,7 +118,8 @@ public final class Catchup implements Part {
 
     /// A peer claims to be at this height. It is asked for the certificate, and nothing else comes of its word.
     public void behind(Peer.Node peer, long height) {
-        if (height > follower.status().certifiedHeight()) inbox.post(loop, peer, () -> sources.probe(peer));
+        if (height > follower.status().certifiedHeight())
+            toCatchup.post(peer, MESSAGE_BYTES, () -> sources.probe(peer));
     }
 
     /// Raises the alarm if the block of this height, now or once it has been filled in, has another result.
@@ -119,6 +135,11 @@ public final class Catchup implements Part {
         return status.isFollowing()
                 && !fetcher.target().isFarAheadOf(status)
                 && (isRecent(status) || confirmedByMembers);
+    }
+
+    /// Whether it knows of a certificate so far ahead that what banks send now will reach it only in certified blocks.
+    public boolean isFarBehind() {
+        return fetcher.target().isFarAheadOf(follower.status());
     }
 
     /// Whether some peer has shown a certificate of the last few seconds, by this node's clock.
@@ -182,6 +203,9 @@ public final class Catchup implements Part {
     }
 
     private void offer(Peer.Node to, long epoch) {
+        TokenBucket allowance = offersByPeer.computeIfAbsent(
+                to, _ -> new TokenBucket(OFFERS_PER_SECOND, Duration.ofSeconds(1), loop.nanoTime()));
+        if (!allowance.tryTake(1, loop.nanoTime())) return;
         Holdings holdings = follower.blocks().holdings();
         context.send(
                 to,
@@ -193,7 +217,7 @@ public final class Catchup implements Part {
     }
 
     private void onOffer(Peer.Node from, Offer offer) {
-        if (!sources.awaits(from)) return;
+        if (!sources.closeQuestion(from)) return;
         try {
             EpochChain epochs = follower.adopt(offer.handovers());
             Certificate<Commit> newest = offer.newest();

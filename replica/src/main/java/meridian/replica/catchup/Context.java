@@ -1,6 +1,7 @@
 package meridian.replica.catchup;
 
 import java.util.List;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.proof.Handover;
@@ -51,6 +52,20 @@ final class Context {
 
     boolean isMember() {
         return tree().isMember(self());
+    }
+
+    /// Whether the peer is one of those among which at most f lie. A node that is far behind has an old roster, so the
+    /// handovers say who the members are now.
+    boolean mayHoldSeat(Peer.Node peer) {
+        return tree().mayVote(peer) || isInOffice(peer);
+    }
+
+    boolean isInOffice(Peer.Node peer) {
+        return follower.epochs().current().seatOf(peer.name()) != Committee.NO_SEAT;
+    }
+
+    int faults() {
+        return follower.epochs().current().faults();
     }
 
     long epoch() {

@@ -2,8 +2,10 @@ package meridian.replica.catchup;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import meridian.protocol.committee.Peer;
@@ -27,6 +29,11 @@ final class Download {
     private final BitSet missing = new BitSet();
     private final List<Request> open = new ArrayList<>();
     private final List<Arrival> arrivals = new ArrayList<>();
+
+    /// What each peer was asked for and has not sent. A chunk that comes after its request was withdrawn is still good.
+    private final Map<Peer.Node, BitSet> owed = new HashMap<>();
+
+    private final Map<Peer.Node, Long> heardNanos = new HashMap<>();
 
     /// Keeps whichever chunks the file already has right.
     Download(Manifest manifest, SnapshotFile file) {
@@ -64,11 +71,15 @@ final class Download {
         List<Integer> indexes =
                 IntStream.concat(unasked, askedOfOthers).limit(room).boxed().toList();
         indexes.forEach(index -> open.add(new Request(peer, index, nowNanos)));
+        indexes.forEach(owedBy(peer)::set);
         return indexes;
     }
 
-    /// Takes a chunk as it came, for [#checkArrivals], and says whether it is the first since that ran.
-    boolean arrived(Peer.Node from, int index, byte[] bytes) {
+    /// Takes a chunk that was asked for, for [#checkArrivals], and says whether it is the first since that ran.
+    boolean arrived(Peer.Node from, int index, byte[] bytes, long nowNanos) {
+        if (!owedBy(from).get(index)) return false;
+        owedBy(from).clear(index);
+        heardNanos.put(from, nowNanos);
         arrivals.add(new Arrival(from, index, bytes));
         return arrivals.size() == 1;
     }
@@ -97,17 +108,23 @@ final class Download {
         missing.clear(chunk.index());
     }
 
-    /// The peers that have left a request unanswered since before this time.
+    /// The peers that were asked before this time and have sent nothing since. The age of a request alone would blame
+    /// them for this node's own queue.
     List<Peer.Node> silentSince(long nanos) {
         return open.stream()
                 .filter(request -> request.nanos() - nanos < 0)
                 .map(Request::peer)
+                .filter(peer -> !heardNanos.containsKey(peer) || heardNanos.get(peer) - nanos < 0)
                 .distinct()
                 .toList();
     }
 
     void withdrawFrom(Peer.Node peer) {
         open.removeIf(request -> request.peer().equals(peer));
+    }
+
+    private BitSet owedBy(Peer.Node peer) {
+        return owed.computeIfAbsent(peer, _ -> new BitSet());
     }
 
     private boolean isAsked(int index, Predicate<Peer.Node> ofWhom) {

@@ -43,23 +43,24 @@ final class RunVerifier {
         });
     }
 
+    /// `check` sees only blocks whose commits are proved, so that nothing is expanded on the sender's word.
     private List<StoredBlock> verify(Blocks message, boolean everyCertificate, UnaryOperator<StoredBlock> check) {
         require(!message.records().isEmpty(), "there are no blocks");
         Anchor anchor = message.anchor();
         EpochChain epochs = context.follower().adopt(message.handovers());
         epochs.verify(anchor.certificate());
         List<byte[]> records = message.records().stream().map(Bytes::array).toList();
-        List<StoredBlock> blocks = StoredBlock.decodeAll(records, context.platform(), block -> {
+        List<StoredBlock> blocks = StoredBlock.decodeAll(records, context.platform());
+        require(blocks.getFirst().height() == message.first(), "the blocks begin at another height");
+        require(anchor.isLinked() && anchor.commit().equals(blocks.getLast().commit()), "the anchor is another's");
+        requireOneHistory(blocks);
+        return StoredBlock.checkAll(blocks, context.platform(), block -> {
             Certificate<Commit> certificate = block.certificate();
             if (certificate == null || certificate.equals(anchor.certificate())) return check.apply(block);
             if (!everyCertificate && !block.commit().endsEpoch()) return check.apply(block.withCertificate(null));
             epochs.verify(certificate);
             return check.apply(block);
         });
-        require(blocks.getFirst().height() == message.first(), "the blocks begin at another height");
-        require(anchor.isLinked() && anchor.commit().equals(blocks.getLast().commit()), "the anchor is another's");
-        requireOneHistory(blocks);
-        return blocks;
     }
 
     private static void requireOneHistory(List<StoredBlock> blocks) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.SnapshotOffer;
 
@@ -27,14 +26,16 @@ final class SnapshotMarket {
 
     /// The peers to fetch a snapshot from, members last.
     List<Peer.Node> holders(long height) {
-        return suppliers().stream()
-                .filter(peer -> offersOf(peer).stream().anyMatch(offer -> offer.height() == height))
-                .toList();
+        return suppliers().stream().filter(peer -> offers(peer, height)).toList();
     }
 
-    /// Whether so many peers hold it that one of them is likely to be honest.
+    /// Whether f+1 core or standby nodes offer it, of which one is honest. One that is shunned counts: it is often this
+    /// node that was slow.
     boolean isWidelyHeld(long height) {
-        return support(height) > context.status().roster().committee().faults();
+        return offers.keySet().stream()
+                        .filter(peer -> context.mayHoldSeat(peer) && offers(peer, height))
+                        .count()
+                > context.faults();
     }
 
     /// The height of the newest wanted snapshot among those that are most widely held.
@@ -44,21 +45,23 @@ final class SnapshotMarket {
                 .distinct()
                 .filter(wanted)
                 .map(SnapshotOffer::height)
-                .max(Comparator.comparingInt(this::support).thenComparing(Comparator.naturalOrder()));
+                .max(Comparator.comparingLong(this::support).thenComparing(Comparator.naturalOrder()));
     }
 
-    private int support(long height) {
-        return Math.min(
-                holders(height).size(), context.status().roster().committee().faults() + 1);
+    /// Any number of watchers may lie, so theirs counts for nothing.
+    private long support(long height) {
+        return Math.min(holders(height).stream().filter(context::mayHoldSeat).count(), context.faults() + 1);
     }
 
-    /// A node that is far behind has an old roster, so the handovers say who the members are now.
     private List<Peer.Node> suppliers() {
-        Committee inOffice = context.follower().epochs().current();
         return context.tree().sourcesFor(context.self(), true).stream()
                 .filter(peer -> !shunned.contains(peer))
-                .sorted(Comparator.comparing(peer -> inOffice.seatOf(peer.name()) != Committee.NO_SEAT))
+                .sorted(Comparator.comparing(context::isInOffice))
                 .toList();
+    }
+
+    private boolean offers(Peer.Node peer, long height) {
+        return offersOf(peer).stream().anyMatch(offer -> offer.height() == height);
     }
 
     private List<SnapshotOffer> offersOf(Peer.Node peer) {

@@ -1,6 +1,7 @@
 package meridian.replica.catchup;
 
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Chunk;
@@ -15,16 +16,16 @@ import meridian.replica.storage.SnapshotStore;
 final class SnapshotServer {
     private final Context context;
     private final SnapshotStore store;
-    private final Pacer pacer;
+    private final BulkAnswers<Peer.Node> bulk;
 
     SnapshotServer(Context context) {
         this.context = context;
         this.store = context.follower().snapshots();
-        this.pacer = new Pacer(store.loop(), 2 * Download.WINDOW, context::bulkBytesPerSecond);
+        this.bulk = new BulkAnswers<>(context, store.loop(), 2 * Download.WINDOW);
     }
 
     void onRequest(Peer.Node from, WantManifest request) {
-        pacer.submit(from, () -> {
+        submit(from, () -> {
             var head = store.serve(request.height()).map(SnapshotFile::manifest);
             reply(from, request.height(), head);
             return head.map(manifest -> manifest.content().size()).orElse(0);
@@ -32,11 +33,15 @@ final class SnapshotServer {
     }
 
     void onRequest(Peer.Node from, WantChunk request) {
-        pacer.submit(from, () -> {
+        submit(from, () -> {
             Optional<byte[]> bytes = store.serve(request.height()).flatMap(file -> file.chunk(request.index()));
             reply(from, request.height(), bytes.map(b -> new Chunk(request.height(), request.index(), new Bytes(b))));
             return bytes.map(b -> b.length).orElse(0);
         });
+    }
+
+    private void submit(Peer.Node from, IntSupplier answer) {
+        bulk.submit(from, answer, () -> {});
     }
 
     private void reply(Peer.Node to, long height, Optional<? extends FollowMessage> found) {

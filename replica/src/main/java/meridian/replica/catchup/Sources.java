@@ -17,7 +17,7 @@ final class Sources {
     /// @param ownHeight this node's certified height when it asked
     private record Heard(long height, long ownHeight, long nanos) {}
 
-    private record Asked(long ownHeight, long nanos) {}
+    private record Asked(long ownHeight, long nanos, boolean isOpen) {}
 
     private final Context context;
     private final Loop loop;
@@ -40,7 +40,7 @@ final class Sources {
     void probe(Peer.Node peer) {
         Asked last = asked.get(peer);
         if (last != null && loop.nanoTime() - last.nanos() < context.patienceNanos() / 4) return;
-        asked.put(peer, new Asked(context.status().certifiedHeight(), loop.nanoTime()));
+        asked.put(peer, new Asked(context.status().certifiedHeight(), loop.nanoTime(), true));
         context.send(peer, new Probe(context.epoch()));
     }
 
@@ -51,11 +51,12 @@ final class Sources {
         }
     }
 
-    /// Whether the peer's offer was asked for. Others are not worth checking.
-    boolean awaits(Peer.Node peer) {
+    /// Says whether the peer's offer was asked for. One question pays for the checks of one offer, true or not.
+    boolean closeQuestion(Peer.Node peer) {
         Asked question = asked.get(peer);
-        Heard answer = heard.get(peer);
-        return question != null && (answer == null || answer.nanos() - question.nanos() <= 0);
+        if (question == null || !question.isOpen()) return false;
+        asked.put(peer, new Asked(question.ownHeight(), question.nanos(), false));
+        return true;
     }
 
     void offered(Peer.Node peer, long height) {

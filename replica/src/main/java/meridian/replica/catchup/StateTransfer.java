@@ -3,6 +3,7 @@ package meridian.replica.catchup;
 import static java.lang.System.Logger.Level.INFO;
 
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Chunk;
@@ -50,6 +51,8 @@ final class StateTransfer {
     private @Nullable Download download;
     private long checkedNanos;
     private int missingAtCheck;
+    private boolean crawls;
+    private int failedManifests;
     private volatile CatchupStatus.@Nullable Transfer progress;
 
     StateTransfer(Context context, BlockFetcher fetcher) {
@@ -87,7 +90,8 @@ final class StateTransfer {
     void onChunk(Peer.Node from, Chunk chunk) {
         Download current = download;
         if (current == null || current.height() != chunk.height() || !shunned.mayRetry(from)) return;
-        if (current.arrived(from, chunk.index(), chunk.content().array())) loop.post(() -> checkArrivals(current));
+        if (current.arrived(from, chunk.index(), chunk.content().array(), loop.nanoTime()))
+            loop.post(() -> checkArrivals(current));
     }
 
     private void checkArrivals(Download current) {
@@ -116,6 +120,7 @@ final class StateTransfer {
         long overdueNanos = loop.nanoTime() - TIMEOUT_PATIENCES * context.patienceNanos();
         if (asked != null && asked.nanos() - overdueNanos < 0) {
             shunned.forLapse(asked.peer());
+            failedManifests++;
             asked = null;
         }
         if (download != null && download.height() <= context.status().executedHeight()) abandon();
@@ -132,13 +137,15 @@ final class StateTransfer {
         request(current);
     }
 
-    /// Turns to another snapshot when this one's holders have dropped it, or may all be dragging their feet.
+    /// Turns to another snapshot when this one's holders have dropped it, or may all be dragging their feet. A slow
+    /// download from honest holders is kept, since a new one would be as slow.
     private void reconsider(Download current) {
-        boolean crawls = (long) (missingAtCheck - current.missingCount()) * CRAWL_CHECKS < current.missingCount();
+        int gained = missingAtCheck - current.missingCount();
+        crawls = (long) gained * CRAWL_CHECKS < current.missingCount();
         checkedNanos = loop.nanoTime();
         missingAtCheck = current.missingCount();
-        if (!crawls || asked != null || market.isWidelyHeld(current.height())) return;
-        boolean orphaned = market.holders(current.height()).isEmpty();
+        boolean orphaned = gained == 0 && market.holders(current.height()).isEmpty();
+        if (!crawls || asked != null || (!orphaned && market.isWidelyHeld(current.height()))) return;
         market.best(offer -> offer.height() != current.height() && isWanted(offer))
                 .filter(height -> orphaned || market.isWidelyHeld(height))
                 .ifPresent(this::askForManifest);
@@ -157,7 +164,11 @@ final class StateTransfer {
 
     private Manifest check(FollowMessage.Manifest head) {
         context.follower().verify(head.anchor());
-        return context.follower().manifestIn(head);
+        Manifest manifest = context.follower().manifestIn(head);
+        // No certificate covers the level, and under a false one every honest chunk would fail its check.
+        MalformedException.require(
+                manifest.chunkLevel() == context.settings().chunkLevel(), "the snapshot has chunks of another size");
+        return manifest;
     }
 
     private boolean isWanted(Manifest manifest) {
@@ -189,8 +200,12 @@ final class StateTransfer {
         return context.follower().genesis().opening().accounts() / ACCOUNTS_PER_WORK;
     }
 
+    /// Watchers are asked only for want of others, and silence moves the turn on, so liars cannot keep it among them.
     private void askForManifest(long height) {
-        Peer.Node holder = market.holders(height).getFirst();
+        List<Peer.Node> all = market.holders(height);
+        List<Peer.Node> seated = all.stream().filter(context::mayHoldSeat).toList();
+        List<Peer.Node> holders = seated.isEmpty() ? all : seated;
+        Peer.Node holder = holders.get(Math.floorMod(failedManifests, holders.size()));
         asked = new Asked(holder, height, loop.nanoTime());
         context.send(holder, new WantManifest(height));
     }
@@ -206,6 +221,7 @@ final class StateTransfer {
         download = started;
         checkedNanos = loop.nanoTime();
         missingAtCheck = started.missingCount();
+        crawls = false;
         request(started);
     }
 
@@ -214,14 +230,24 @@ final class StateTransfer {
             finish(current);
             return;
         }
-        List<Peer.Node> peers =
-                market.holders(current.height()).stream().limit(MAX_PEERS).toList();
+        List<Peer.Node> peers = drawnOn(current);
         for (Peer.Node peer : peers) {
             current.assign(peer, loop.nanoTime())
                     .forEach(index -> context.send(peer, new WantChunk(current.height(), index)));
         }
         int chunks = current.manifest().chunkCount();
         progress = new CatchupStatus.Transfer(current.height(), chunks - current.missingCount(), chunks, peers.size());
+    }
+
+    /// The first few holders spare the members, but may all lie. So a download that crawls draws on f+1 core or
+    /// standby nodes as well.
+    private List<Peer.Node> drawnOn(Download current) {
+        List<Peer.Node> holders = market.holders(current.height());
+        Stream<Peer.Node> seated =
+                holders.stream().filter(context::mayHoldSeat).limit(crawls ? context.faults() + 1 : 0);
+        return Stream.concat(holders.stream().limit(MAX_PEERS), seated)
+                .distinct()
+                .toList();
     }
 
     private void finish(Download done) {

@@ -1,13 +1,24 @@
 package meridian.replica.follower;
 
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Finding;
 import meridian.protocol.proof.Anchor;
 
-/// A gateway that waits for the answer to one question. It gets exactly one of the two, from any loop.
+/// A gateway that waits for the answer to one question. Exactly one of the last three methods is called,
+/// from any loop.
 interface Asker {
-    int bank();
+    Peer.Gateway gateway();
+
+    long queryId();
+
+    default int bank() {
+        return gateway().bank();
+    }
 
     void answer(Anchor anchor, Finding finding);
 
     void unavailable();
+
+    /// It has asked again, and only the later question is answered.
+    void superseded();
 }

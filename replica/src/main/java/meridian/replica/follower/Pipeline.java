@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Block;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
@@ -25,12 +26,20 @@ final class Pipeline {
     private static final System.Logger LOG = System.getLogger(Pipeline.class.getName());
     private static final int MAX_EARLY_CERTIFICATES = 256;
 
+    /// Execution waits while this many replies' worth of blocks wait for the block log.
+    private static final int MAX_UNSTORED_REPLIES = 16;
+
     private final Follower follower;
     private final Snapshotter snapshotter;
     private final List<FollowerListener> listeners;
     private final StateReads reads;
     private final Deque<ExecutedBlock> uncertified = new ArrayDeque<>();
     private final NavigableMap<Long, Certificate<Commit>> early = new TreeMap<>();
+    /// Final blocks that wait for the block log to catch up. Ordering hands over only so many beyond the last executed.
+    private final Deque<Block> heldBack = new ArrayDeque<>();
+
+    private final AtomicLong unstoredBytes = new AtomicLong();
+
     /// Null unless the phase is FOLLOWING.
     private @Nullable Ledger ledger;
 
@@ -87,6 +96,15 @@ final class Pipeline {
     }
 
     void finalized(Block block) {
+        heldBack.addLast(block);
+        executeHeldBack();
+    }
+
+    private void executeHeldBack() {
+        while (!heldBack.isEmpty() && unstoredBytes.get() < maxUnstoredBytes()) execute(heldBack.removeFirst());
+    }
+
+    private void execute(Block block) {
         Ledger state = ledger;
         if (state == null || !isNext(state, block)) return;
         executed(state, state.execute(block), false);
@@ -207,11 +225,25 @@ final class Pipeline {
         }
         certified = last.commit();
         publish(state);
-        follower.withBlocks(store -> store.append(follower.epochs(), blocks));
+        append(blocks);
         for (StoredBlock block : blocks) {
             if (block.certificate() != null) announce(block.certificate());
         }
         reads.certified(last);
+    }
+
+    private void append(List<StoredBlock> blocks) {
+        long bytes =
+                blocks.stream().mapToLong(stored -> stored.block().sizeBytes()).sum();
+        unstoredBytes.addAndGet(bytes);
+        follower.withBlocks(store -> {
+            store.append(follower.epochs(), blocks);
+            if (unstoredBytes.getAndAdd(-bytes) >= maxUnstoredBytes()) follower.execute(this::executeHeldBack);
+        });
+    }
+
+    private long maxUnstoredBytes() {
+        return (long) MAX_UNSTORED_REPLIES * follower.settings().replyBytes();
     }
 
     private void announce(Certificate<Commit> certificate) {

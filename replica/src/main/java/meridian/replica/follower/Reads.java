@@ -1,10 +1,15 @@
 package meridian.replica.follower;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.Mailbox;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ClientMessage.Query;
 import meridian.protocol.message.Finding;
@@ -12,6 +17,8 @@ import meridian.protocol.message.Message;
 import meridian.protocol.message.Question;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.port.Part;
@@ -26,12 +33,18 @@ public final class Reads implements Part {
     /// A finding can fill most of a message, so a gateway that lacks more gets those first and asks again.
     private static final int HANDOVERS_BESIDE_A_FINDING = 16;
 
+    /// For each bank, since a few bytes ask for a page of them.
+    private static final int HANDOVERS_PER_SECOND = 16 * EpochChain.PAGE;
+
+    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final Duration HEIGHT_WAIT = Duration.ofMillis(100);
 
     private final Platform platform;
     private final Follower follower;
     private final BooleanSupplier isCurrent;
     private final HistoryReads history;
+    private final Mailbox<Integer> toExecution;
+    private final Map<Integer, TokenBucket> handoversByBank = new ConcurrentHashMap<>();
     private final AtomicIntegerArray openQueries = new AtomicIntegerArray(Roster.MAX_BANKS);
 
     /// Serves from the pipeline's state and block log.
@@ -41,7 +54,9 @@ public final class Reads implements Part {
         this.platform = platform;
         this.follower = follower;
         this.isCurrent = isCurrent;
-        this.history = new HistoryReads(platform, follower.blocks());
+        this.toExecution =
+                new Mailbox<>(follower.loop(), (long) MAX_OPEN_QUERIES_PER_BANK * Mailbox.MIN_TASK_BYTES, MAX_WAIT);
+        this.history = new HistoryReads(platform, follower.blocks(), follower.settings());
     }
 
     @Override
@@ -59,8 +74,11 @@ public final class Reads implements Part {
     }
 
     private void sendHandovers(Peer.Gateway gateway, long epoch) {
-        platform.network()
-                .send(gateway, new ClientMessage.Epochs(follower.epochs().pageFrom(epoch)));
+        List<Handover> page = follower.epochs().pageFrom(epoch);
+        long nowNanos = follower.loop().nanoTime();
+        TokenBucket allowance = handoversByBank.computeIfAbsent(
+                gateway.bank(), _ -> new TokenBucket(HANDOVERS_PER_SECOND, Duration.ofSeconds(1), nowNanos));
+        if (allowance.tryTake(page.size(), nowNanos)) platform.network().send(gateway, new ClientMessage.Epochs(page));
     }
 
     private void admit(Peer.Gateway gateway, Query query) {
@@ -91,30 +109,35 @@ public final class Reads implements Part {
             case Question.Balance(var accounts, long minHeight) -> {
                 if (accounts.stream().anyMatch(account -> account.bank() != bank)) asker.unavailable();
                 else
-                    read(new ProofRead(
+                    read(
                             asker,
-                            minHeight,
-                            true,
-                            at -> new Finding.Balance(
-                                    accounts.stream().map(at::proveAccount).toList())));
+                            accounts.size(),
+                            new ProofRead(
+                                    asker,
+                                    minHeight,
+                                    true,
+                                    at -> new Finding.Balance(accounts.stream()
+                                            .map(at::proveAccount)
+                                            .toList())));
             }
             case Question.Members(long minHeight) ->
                 read(
                         asker,
                         minHeight,
                         at -> new Finding.Members(at.roster(), at.membership().recordsHash(), at.summary()));
-            case Question.Feed feed -> read(new FeedRead(asker, feed));
+            case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
             case Question.Chain chain -> history.chain(asker, chain);
             case Question.BatchAt at -> history.batchAt(asker, at);
         }
     }
 
     private void read(Asker asker, long minHeight, Function<Ledger, Finding> prove) {
-        read(new ProofRead(asker, minHeight, false, prove));
+        read(asker, 1, new ProofRead(asker, minHeight, false, prove));
     }
 
-    private void read(StateRead read) {
-        follower.execute(() -> follower.reads().add(read, HEIGHT_WAIT));
+    private void read(Asker asker, long proofs, StateRead read) {
+        Runnable task = () -> follower.reads().add(read, HEIGHT_WAIT);
+        if (!toExecution.post(asker.bank(), proofs * Mailbox.MIN_TASK_BYTES, task, read::fail)) read.fail();
     }
 
     private static final class ProofRead implements StateRead {
@@ -207,8 +230,13 @@ public final class Reads implements Part {
         }
 
         @Override
-        public int bank() {
-            return gateway.bank();
+        public Peer.Gateway gateway() {
+            return gateway;
+        }
+
+        @Override
+        public long queryId() {
+            return query.id();
         }
 
         @Override
@@ -221,9 +249,18 @@ public final class Reads implements Part {
             send(new ClientMessage.Unavailable(query.id()));
         }
 
+        @Override
+        public void superseded() {
+            close();
+        }
+
         private void send(ClientMessage reply) {
-            openQueries.addAndGet(bank(), -weightOf(query));
+            close();
             platform.network().send(gateway, reply);
+        }
+
+        private void close() {
+            openQueries.addAndGet(bank(), -weightOf(query));
         }
     }
 }

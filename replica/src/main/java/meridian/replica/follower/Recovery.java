@@ -4,7 +4,6 @@ import static java.lang.System.Logger.Level.INFO;
 
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Commit;
@@ -86,7 +85,7 @@ final class Recovery {
         follower.withBlocks(store -> {
             List<byte[]> records =
                     store.log().read(first, Long.MAX_VALUE, follower.settings().replyBytes());
-            List<StoredBlock> page = StoredBlock.decodeAll(records, platform, UnaryOperator.identity()).stream()
+            List<StoredBlock> page = StoredBlock.decodeAll(records, platform).stream()
                     .takeWhile(block -> isFollowable(block.commit()))
                     .toList();
             if (page.isEmpty()) finish(base, store, first - 1);

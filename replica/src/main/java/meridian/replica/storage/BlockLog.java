@@ -62,16 +62,37 @@ public final class BlockLog {
     public byte @Nullable [] read(long height) {
         Extent extent = index.find(height);
         if (extent == null) return null;
+        byte[] record = skipTo(extent, height);
+        return record != null ? record : walkTo(extent, height);
+    }
+
+    /// Reads only the lengths of the records before it, so that an old block costs little more than its own bytes.
+    private byte @Nullable [] skipTo(Extent extent, long height) {
         RecordLog log = logOf(extent.shelf());
         List<Long> positions = positionsIn(extent);
         int wanted = (int) (height - extent.firstHeight());
-        for (int next = Math.min(wanted, positions.size() - 1); ; next++) {
+        try {
+            while (positions.size() <= wanted) positions.add(log.skip(positions.getLast()));
+            byte[] record = log.read(positions.get(wanted));
+            if (StoredBlock.heightIn(record) != height) return null;
+            if (positions.size() == wanted + 1) positions.add(RecordLog.after(positions.getLast(), record));
+            return record;
+        } catch (DamagedLogException _) {
+            return null;
+        }
+    }
+
+    /// Checks every record on the way, to find where the damage begins.
+    private byte @Nullable [] walkTo(Extent extent, long height) {
+        positionsByFirstHeight.remove(extent.firstHeight());
+        long position = extent.startPosition();
+        for (int next = 0; ; next++) {
             try {
-                byte[] record = log.read(positions.get(next));
-                if (next == positions.size() - 1) positions.add(RecordLog.after(positions.get(next), record));
-                if (next == wanted) return record;
+                byte[] record = logOf(extent.shelf()).read(position);
+                if (extent.firstHeight() + next == height) return record;
+                position = RecordLog.after(position, record);
             } catch (DamagedLogException _) {
-                forgetFrom(extent, next, positions.get(next));
+                forgetFrom(extent, next, position);
                 return null;
             }
         }

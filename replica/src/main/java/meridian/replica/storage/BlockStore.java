@@ -129,7 +129,8 @@ public final class BlockStore {
                         .isEmpty();
     }
 
-    private Optional<BlockResults> resultsAt(long height) {
+    /// The results of a height, if it is held. Unlike [#block], this hashes no operations.
+    public Optional<BlockResults> resultsAt(long height) {
         return Optional.ofNullable(log().read(height)).map(StoredBlock::resultsIn);
     }
 

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import meridian.replica.port.Disk;
@@ -137,14 +138,25 @@ public final class RecordLog implements AutoCloseable {
 
     /// The record at a position from [#start] on that [#append] or [#replay] gave.
     public byte[] read(long position) throws DamagedLogException {
+        return readAt(position, (segment, limit) -> segment.read(position, limit));
+    }
+
+    /// Where the record after this one begins, by its length alone. No checksum covers that, so the caller must check
+    /// that what it then reads is the record that it wanted.
+    public long skip(long position) throws DamagedLogException {
+        ByteBuffer frame = readAt(position, (segment, limit) -> segment.frameAt(position, limit));
+        return position + Segment.FRAME_BYTES + frame.getInt(0);
+    }
+
+    private <T> T readAt(long position, BiFunction<Segment, Long, @Nullable T> reading) throws DamagedLogException {
         Long base = bases.floor(position);
         if (base == null) throw new DamagedLogException(position, start());
         Long next = bases.higher(position);
         long limit = next == null ? end : next;
         if (next == null) flush();
-        byte[] record = segmentAt(base).read(position, limit);
-        if (record == null) throw new DamagedLogException(position, limit);
-        return record;
+        T found = reading.apply(segmentAt(base), limit);
+        if (found == null) throw new DamagedLogException(position, limit);
+        return found;
     }
 
     /// Shows `visitor` every record from position `from` on, in order, and stops at any damage.

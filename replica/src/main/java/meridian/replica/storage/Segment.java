@@ -90,14 +90,22 @@ final class Segment implements AutoCloseable {
 
     /// The record at `position`, or null unless an intact one lies there and ends by `limit`.
     byte @Nullable [] read(long position, long limit) {
-        var frame = ByteBuffer.allocate(FRAME_BYTES);
-        file.read(offsetOf(position), frame);
+        ByteBuffer frame = frameAt(position, limit);
+        if (frame == null) return null;
         int length = frame.getInt(0);
-        if (!recognised || length <= 0 || length > RecordLog.MAX_RECORD_BYTES) return null;
-        if (position + FRAME_BYTES + length > limit) return null;
         var record = new byte[length];
         file.read(offsetOf(position) + FRAME_BYTES, ByteBuffer.wrap(record));
         return frame.getInt(4) == checksum(position, record, length) ? record : null;
+    }
+
+    /// The length and checksum at `position`, or null unless such a record could end by `limit`.
+    @Nullable
+    ByteBuffer frameAt(long position, long limit) {
+        var frame = ByteBuffer.allocate(FRAME_BYTES);
+        file.read(offsetOf(position), frame);
+        int length = frame.getInt(0);
+        boolean fits = length > 0 && length <= RecordLog.MAX_RECORD_BYTES && position + FRAME_BYTES + length <= limit;
+        return recognised && fits ? frame : null;
     }
 
     /// The position that corresponds to the end of the file.

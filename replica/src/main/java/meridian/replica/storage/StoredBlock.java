@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -65,18 +67,29 @@ public record StoredBlock(
         });
     }
 
-    /// Decodes records and passes each through `check`, on several cores if they are large.
+    /// Decodes records, on several cores if they are large.
     ///
-    /// @throws MalformedException if a record or its check does
-    public static List<StoredBlock> decodeAll(
-            List<byte[]> records, Platform platform, UnaryOperator<StoredBlock> check) {
-        int parts =
-                Math.clamp(records.stream().mapToLong(record -> record.length).sum() / BYTES_PER_CORE, 1, 8);
-        var blocks = new StoredBlock[records.size()];
+    /// @throws MalformedException if one of them does
+    public static List<StoredBlock> decodeAll(List<byte[]> records, Platform platform) {
+        return inParallel(records, record -> record.length, platform, StoredBlock::decode);
+    }
+
+    /// Passes each block through `check`, on several cores if they are large.
+    ///
+    /// @throws MalformedException if a check does
+    public static List<StoredBlock> checkAll(
+            List<StoredBlock> blocks, Platform platform, UnaryOperator<StoredBlock> check) {
+        return inParallel(blocks, stored -> stored.block.sizeBytes(), platform, check);
+    }
+
+    private static <T> List<StoredBlock> inParallel(
+            List<T> inputs, ToLongFunction<T> bytes, Platform platform, Function<T, StoredBlock> work) {
+        int parts = Math.clamp(inputs.stream().mapToLong(bytes).sum() / BYTES_PER_CORE, 1, 8);
+        var blocks = new StoredBlock[inputs.size()];
         var failures = new MalformedException[parts];
         platform.parallel(parts, part -> {
             try {
-                for (int i = part; i < blocks.length; i += parts) blocks[i] = check.apply(decode(records.get(i)));
+                for (int i = part; i < blocks.length; i += parts) blocks[i] = work.apply(inputs.get(i));
             } catch (MalformedException e) {
                 failures[part] = e;
             }

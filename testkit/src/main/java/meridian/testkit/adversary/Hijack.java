@@ -1,6 +1,5 @@
 package meridian.testkit.adversary;
 
-import meridian.protocol.message.Lane;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -16,6 +15,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
@@ -93,7 +93,8 @@ public final class Hijack {
             @Override
             public void receive(Peer from, Message message) {
                 Grip hostile = grip;
-                if (hostile == null || hostile.admits(from, message)) honest.receive(from, message); }
+                if (hostile == null || hostile.admits(from, message)) honest.receive(from, message);
+            }
 
             @Override
             public boolean wants(Peer from, Lane lane) {
