@@ -34,8 +34,8 @@ class HandshakeFuzzTest {
     @Test
     void greetings() {
         var samples = List.of(
-                new Hello(Hash.ZERO, new Peer.Node("core-1"), 7, "").encoded(),
-                new Hello(Hash.ZERO, new Peer.Gateway(3, 7), 7, "unknown_key: who?").encoded());
+                new Hello(Hash.ZERO, new Peer.Node("core-1"), 7, "core-2", Lane.VOTES, "").encoded(),
+                new Hello(Hash.ZERO, new Peer.Gateway(3, 7), 7, "core-2", Lane.DATA, "unknown_key: who?").encoded());
         Fuzzer.binary(samples, MalformedException.class, input -> {
             try {
                 assertArrayEquals(input, Reader.decode(input, Hello::read).encoded());

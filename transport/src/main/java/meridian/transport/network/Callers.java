@@ -68,7 +68,8 @@ final class Callers {
                     case Peer.Node node -> removeNode(new NodeLane(node, lane), connection);
                     case Peer.Gateway gateway -> removeGateway(gateway, lane, connection);
                 }
-                if (peer != null && reason.startsWith("malformed")) warn("cut off " + peer + ": " + reason);
+                if (peer != null && (reason.startsWith("malformed") || reason.startsWith("greedy")))
+                    warn("cut off " + peer + ": " + reason);
             }
         };
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
@@ -46,6 +47,9 @@ final class Connection extends ByteToMessageDecoder {
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
     private static final int GATEWAY_MESSAGE_BYTES = 4 * Limits.BATCH_BYTES;
 
+    /// A connection that holds less is not charged, so ordinary traffic takes no lock.
+    private static final int FREE_BUFFER_BYTES = 64 << 10;
+
     /// Charged on top of a message's size, so that small messages are bounded by count.
     private static final int MESSAGE_COST_BYTES = 2048;
 
@@ -63,44 +67,61 @@ final class Connection extends ByteToMessageDecoder {
     /// Who is at the other end.
     record Remote(Hello hello, PublicKey key) {}
 
+    private final Handshake handshake;
     private final Endpoint endpoint;
     private final Channel channel;
-    private final Lane lane;
     private final Traffic traffic;
     private final Owner owner;
-    private final boolean dialled;
     private final SslHandler tls;
     private final Backlog backlog;
-    private final Future<?> ticker;
 
     private volatile @Nullable Remote remote;
     private volatile @Nullable String closeReason;
+    private volatile @Nullable Future<?> ticker;
     private Runnable onWritable = () -> {};
     private int silentTicks;
     private boolean wrote;
+    private boolean answered;
+    private boolean moving;
+    private long unsentBytes;
+    private long chargedBytes;
 
-    private Connection(Endpoint endpoint, Channel channel, Lane lane, boolean dialled, Owner owner) {
-        this.endpoint = endpoint;
+    private Connection(Handshake handshake, Channel channel, Owner owner) {
+        this.handshake = handshake;
+        this.endpoint = handshake.endpoint();
         this.channel = channel;
-        this.lane = lane;
-        this.traffic = endpoint.traffic(lane);
-        this.dialled = dialled;
+        this.traffic = endpoint.traffic(handshake.lane());
         this.owner = owner;
-        this.tls = endpoint.tls().newHandler(channel, dialled);
+        this.tls = endpoint.tls().newHandler(channel, handshake.dialled());
         this.backlog = new Backlog(BACKLOG_BYTES, () -> execute(this::paceReading));
-        this.ticker =
-                channel.eventLoop().scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /// Starts TLS on a connected channel, from the channel's thread.
+    /// Starts on a connected channel, from the channel's thread.
     @SuppressWarnings("FutureReturnValueIgnored")
-    static Connection start(Endpoint endpoint, Channel channel, Lane lane, boolean dialled, Owner owner) {
-        var connection = new Connection(endpoint, channel, lane, dialled, owner);
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
-        channel.pipeline().addLast(connection.tls, connection);
-        endpoint.track(connection);
-        channel.closeFuture().addListener(_ -> connection.execute(connection::ended));
+    static Connection dial(Handshake handshake, Channel channel, Owner owner) {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(handshake.preamble().encoded()));
+        var connection = new Connection(handshake, channel, owner);
+        connection.start();
         return connection;
+    }
+
+    /// Starts on a channel whose preamble has been read, from the channel's thread.
+    static void accept(Endpoint endpoint, Channel channel, Preamble preamble, Owner owner) {
+        new Connection(Handshake.answering(endpoint, preamble), channel, owner).start();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void start() {
+        startTicking();
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
+        channel.pipeline().addLast(tls, this);
+        endpoint.track(this);
+        channel.closeFuture().addListener(_ -> execute(this::ended));
+    }
+
+    /// Whether the other end got as far as a TLS handshake.
+    boolean wasAnswered() {
+        return answered;
     }
 
     /// Null until the hellos have been checked.
@@ -138,11 +159,22 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void ended() {
-        ticker.cancel(false);
+        stopTicking();
         endpoint.forget(this);
         String reason = Objects.requireNonNullElse(closeReason, "closed: the peer hung up");
         closeReason = reason; // Nothing that is still buffered may be decoded now.
+        chargeBuffers();
         owner.closed(this, reason);
+    }
+
+    private void startTicking() {
+        ticker =
+                channel.eventLoop().scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void stopTicking() {
+        Future<?> running = ticker;
+        if (running != null) running.cancel(false);
     }
 
     private void tick() {
@@ -166,9 +198,14 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-        if (event instanceof SslHandshakeCompletionEvent handshake) {
-            if (!handshake.isSuccess()) close("tls_failed: " + handshake.cause());
-            else if (dialled) send(Frames.of(endpoint.hello()));
+        if (event instanceof SslHandshakeCompletionEvent completion) {
+            answered = completion.isSuccess();
+            if (!answered) {
+                close("tls_failed: " + completion.cause());
+            } else if (handshake.dialled()) {
+                handshake.checkCallee(peerKey());
+                send(Frames.of(handshake.ownHello()));
+            }
         }
         super.userEventTriggered(context, event);
     }
@@ -184,6 +221,7 @@ final class Connection extends ByteToMessageDecoder {
             throws SSLException, CertificateException {
         if (closeReason != null) in.skipBytes(in.readableBytes());
         if (in.readableBytes() < Frames.HEADER_BYTES) return;
+        if (moving) throw new Refusal("malformed_frame", "the caller did not wait for an answer to its hello");
         Remote from = remote;
         int header = in.getInt(in.readerIndex());
         if (header > maxPayloadBytes(from)) {
@@ -203,29 +241,79 @@ final class Connection extends ByteToMessageDecoder {
         return from.hello.sender() instanceof Peer.Gateway ? GATEWAY_MESSAGE_BYTES : Limits.MESSAGE_BYTES;
     }
 
-    private void greet(ByteBuffer payload) throws SSLException, CertificateException {
-        PublicKey key = Endorsement.identityOf(
+    private PublicKey peerKey() throws SSLException, CertificateException {
+        return Endorsement.identityOf(
                 (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
-        Hello hello = new Reader(payload).whole(Hello::read);
-        endpoint.check(hello, key);
+    }
+
+    private void greet(ByteBuffer payload) throws SSLException, CertificateException {
+        var peer = new Remote(new Reader(payload).whole(Hello::read), peerKey());
+        handshake.check(peer.hello, peer.key);
+        if (handshake.dialled()) open(peer);
+        else leaveLobby(peer);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close.
+    private void leaveLobby(Remote caller) {
+        moving = true;
+        stopTicking();
+        channel.config().setAutoRead(false);
+        EventLoop thread = endpoint.threadFor(caller.hello.sender(), handshake.lane());
+        channel.deregister()
+                .addListener(_ -> thread.register(channel).addListener(moved -> {
+                    // The caller may hang up while its connection is between the two threads.
+                    if (moved.isSuccess() && channel.isOpen()) arrive(caller);
+                    else close("closed: the peer hung up");
+                }));
+    }
+
+    private void arrive(Remote caller) {
+        moving = false;
+        startTicking();
+        try {
+            open(caller);
+            channel.config().setAutoRead(true);
+        } catch (RuntimeException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+
+    private void open(Remote peer) {
         silentTicks = 0;
-        remote = new Remote(hello, key);
+        remote = peer;
         // The directory may have changed since the check, before this connection could be found by its key.
-        endpoint.check(hello, key);
-        owner.opened(this, hello);
+        handshake.check(peer.hello, peer.key);
+        owner.opened(this, peer.hello);
     }
 
     /// Answers the hello of a peer that dialled in. It must be the first thing written.
     void welcome() {
-        send(Frames.of(endpoint.hello()));
+        send(Frames.of(handshake.ownHello()));
+    }
+
+    /// The outbox holds this much for the peer.
+    void unsent(long bytes) {
+        unsentBytes = bytes;
+        chargeBuffers();
+    }
+
+    private void chargeBuffers() {
+        Remote peer = remote;
+        long heldBytes = closeReason != null ? 0 : unsentBytes + channel.bytesBeforeWritable() + actualReadableBytes();
+        long bytes = heldBytes < FREE_BUFFER_BYTES ? 0 : heldBytes;
+        if (peer == null || bytes == chargedBytes) return;
+        if (chargedBytes == 0 && !endpoint.directory().isOneOfMany(peer.hello.sender())) return;
+        chargedBytes = bytes;
+        endpoint.buffered(peer.hello.sender(), this, bytes);
     }
 
     private void deliver(Remote from, ByteBuffer payload) {
         int bytes = payload.remaining();
         traffic.receivedMessages.increment();
         traffic.receivedBytes.add(Frames.HEADER_BYTES + bytes);
-        if (!endpoint.receiver().wants(from.hello.sender(), lane)) return;
+        if (!endpoint.receiver().wants(from.hello.sender(), handshake.lane())) return;
         Message message = Messages.decode(payload);
+        if (message.lane() != handshake.lane()) throw new Refusal("malformed_message", "it belongs on another lane");
         backlog.deliver(MESSAGE_COST_BYTES + bytes, () -> endpoint.receiver().receive(from.hello.sender(), message));
         if (backlog.isFull()) paceReading();
     }
@@ -237,6 +325,7 @@ final class Connection extends ByteToMessageDecoder {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes(); // The inherited version would also read on while reading is paused.
+        chargeBuffers();
     }
 
     @Override
@@ -249,8 +338,8 @@ final class Connection extends ByteToMessageDecoder {
         Throwable cause =
                 failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof Error) Fatal.stop(Thread.currentThread(), cause);
-        if (cause instanceof Refusal refusal && !dialled && closeReason == null && !wrote) {
-            send(Frames.of(endpoint.hello().refusing(refusal.code())));
+        if (cause instanceof Refusal refusal && !handshake.dialled() && closeReason == null && !wrote) {
+            send(Frames.of(handshake.ownHello().refusing(refusal.code())));
         }
         close(describe(cause));
     }

@@ -1,34 +1,30 @@
 package meridian.transport.network;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.roster.Address;
 import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps one lane to one node connected, from its first use until the node is forgotten.
-/// Retries hardly back off, because service must resume
-/// promptly after an outage of any length. Its state is confined to its outbox's thread.
+/// Keeps one lane to one node connected, from its first use until the node is forgotten. Its state is confined to its
+/// outbox's thread.
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close.
 final class Dialler implements Connection.Owner {
-    private static final long RETRY_MILLIS = 250;
-
     /// The kernel would repeat an unanswered SYN after 1, 3, 7 and 15 s. Starting over keeps that at one second.
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
-    /// With nothing to send for this many attempts, it slows down. It never stops: a sender that avoids disconnected
-    /// peers would then never learn that this one is back.
-    private static final int IDLE_ATTEMPTS = 240;
+    /// A peer can ask for a new attempt by dialling in, so that skips a pause only this often.
+    private static final int HURRIES_PER_SECOND = 1;
 
-    private static final long IDLE_RETRY_MILLIS = 1000;
+    private static final Duration HURRY_BURST = Duration.ofSeconds(8);
 
     private enum State {
         IDLE,
@@ -42,17 +38,20 @@ final class Dialler implements Connection.Owner {
     private final RemoteNode node;
     private final Lane lane;
     private final Outbox outbox;
+    private final Backoff backoff = new Backoff();
+    private final TokenBucket hurries = new TokenBucket(HURRIES_PER_SECOND, HURRY_BURST, System.nanoTime());
 
     private State state = State.IDLE;
     private @Nullable Connection connection;
-    private int idleAttempts;
+    private long attempts;
+    private long openedNanos;
     private boolean retryAtOnce;
 
     Dialler(Endpoint endpoint, RemoteNode node, Lane lane) {
         this.endpoint = endpoint;
         this.node = node;
         this.lane = lane;
-        this.outbox = new Outbox(endpoint.threads().next(lane, false), lane, endpoint.traffic(lane), this::dialIfIdle);
+        this.outbox = new Outbox(endpoint.threadFor(node.peer(), lane), lane, endpoint.traffic(lane), this::dialIfIdle);
     }
 
     void send(ByteBuffer frame) {
@@ -67,8 +66,9 @@ final class Dialler implements Connection.Owner {
     /// There is reason to think that a connection would succeed now.
     void hurry() {
         execute(() -> {
-            if (state == State.WAITING || (state == State.IDLE && outbox.hasFrames())) dial();
-            else if (state == State.DIALLING) retryAtOnce = true;
+            if (state == State.IDLE && outbox.hasFrames()) dial();
+            else if (state == State.WAITING && mayHurry()) dial();
+            else if (state == State.DIALLING && !retryAtOnce) retryAtOnce = mayHurry();
         });
     }
 
@@ -84,9 +84,13 @@ final class Dialler implements Connection.Owner {
         execute(() -> redial("moved: the peer has a new address"));
     }
 
+    private boolean mayHurry() {
+        return hurries.tryTake(1, System.nanoTime());
+    }
+
     private void redial(String reason) {
         if (connection == null) return;
-        retryAtOnce = true;
+        retryAtOnce = retryAtOnce || mayHurry();
         connection.close(reason);
     }
 
@@ -96,6 +100,7 @@ final class Dialler implements Connection.Owner {
 
     private void dial() {
         if (!endpoint.isRunning()) return;
+        attempts++;
         Address address = endpoint.directory().addressOf(node.peer());
         if (address == null) {
             outbox.detach();
@@ -112,7 +117,7 @@ final class Dialler implements Connection.Owner {
     private void lookUpAndConnect(Address name) {
         var address = new InetSocketAddress(name.host(), name.port());
         execute(() -> {
-            if (address.isUnresolved()) failed("unreachable: the host " + name.host() + " is unknown");
+            if (address.isUnresolved()) unreachable("the host " + name.host() + " is unknown");
             else connect(address);
         });
     }
@@ -123,23 +128,18 @@ final class Dialler implements Connection.Owner {
                 .connect(address);
         attempt.addListener(_ -> execute(() -> {
             if (attempt.isSuccess()) begin(attempt.channel());
-            else failed("unreachable: " + attempt.cause().getMessage());
+            else unreachable(String.valueOf(attempt.cause().getMessage()));
         }));
     }
 
     private void begin(Channel channel) {
-        boolean fromGateway = endpoint.hello().sender() instanceof Peer.Gateway;
-        channel.writeAndFlush(Unpooled.wrappedBuffer(new Preamble(lane, fromGateway).encoded()));
-        connection = Connection.start(endpoint, channel, lane, true, this);
+        connection = Connection.dial(Handshake.dialling(endpoint, node.peer(), lane), channel, this);
     }
 
     @Override
     public void opened(Connection opened, Hello hello) {
-        if (!hello.sender().equals(node.peer())) {
-            throw new Refusal("wrong_address", "the process at this address is " + hello.sender());
-        }
         state = State.OPEN;
-        idleAttempts = 0;
+        openedNanos = System.nanoTime();
         retryAtOnce = false;
         outbox.attach(opened);
         node.laneUp(lane);
@@ -171,27 +171,32 @@ final class Dialler implements Connection.Owner {
     public void closed(Connection closed, String reason) {
         connection = null;
         if (state != State.HANGING_UP) {
-            failed(reason);
+            long openNanos = state == State.OPEN ? System.nanoTime() - openedNanos : 0;
+            failed(
+                    reason,
+                    closed.wasAnswered() ? backoff.afterHandshake(openNanos) : backoff.afterNoAnswer(node.isUrgent()));
             return;
         }
         state = State.IDLE;
         if (outbox.hasFrames()) dial();
     }
 
-    private void failed(String reason) {
-        idleAttempts = outbox.hasFrames() ? 0 : Math.min(idleAttempts + 1, IDLE_ATTEMPTS);
+    private void unreachable(String detail) {
+        failed("unreachable: " + detail, backoff.afterNoAnswer(node.isUrgent()));
+    }
+
+    private void failed(String reason, long pauseMillis) {
         if (!retryAtOnce) outbox.detach();
         else outbox.keepForNextConnection();
         state = State.WAITING;
         if (!endpoint.isRunning()) return;
-        long pauseMillis = idleAttempts < IDLE_ATTEMPTS ? RETRY_MILLIS : IDLE_RETRY_MILLIS;
-        outbox.thread().schedule(this::retry, retryAtOnce ? 0 : pauseMillis, TimeUnit.MILLISECONDS);
+        long failedAttempt = attempts;
+        Runnable retry = () -> {
+            if (attempts == failedAttempt) dial();
+        };
+        outbox.thread().schedule(retry, retryAtOnce ? 0 : pauseMillis, TimeUnit.MILLISECONDS);
         retryAtOnce = false;
         node.laneDown(lane, reason);
-    }
-
-    private void retry() {
-        if (state == State.WAITING) dial();
     }
 
     private void execute(Runnable task) {

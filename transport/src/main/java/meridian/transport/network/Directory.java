@@ -15,6 +15,19 @@ record Directory(Roster roster) {
         return node == null ? null : node.address();
     }
 
+    Peer.@Nullable Node nodeWith(PublicKey key) {
+        return roster.nodes().stream()
+                .filter(node -> node.identityKey().equals(key))
+                .map(Node::peer)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /// Whether the peer is of a kind of which any number may lie.
+    boolean isOneOfMany(Peer peer) {
+        return peer instanceof Peer.Gateway || !isUrgent(peer);
+    }
+
     boolean lists(Peer peer) {
         return switch (peer) {
             case Peer.Node node -> roster.node(node.name()) != null;

@@ -1,37 +1,55 @@
 package meridian.transport.network;
 
+import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.committee.Peer;
-import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.Lane;
 import meridian.protocol.port.Receiver;
 import org.jspecify.annotations.Nullable;
 
 /// What all the connections of one network share: who we are, whom we accept, and who hears of it. Thread-safe.
 final class Endpoint {
-    private final Hello hello;
+    private static final long SHARED_BUFFER_BYTES = 128 << 20;
+
+    private final Hash ledger;
+    private final Peer self;
+    private final long session;
     private final TlsIdentity tls;
     private final NetworkThreads threads;
     private final List<Traffic> traffic =
             Arrays.stream(Lane.values()).map(_ -> new Traffic()).toList();
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+    private final Commons<Peer, Connection> buffers = new Commons<>(SHARED_BUFFER_BYTES, this::evict);
+    private final AtomicLong evictions = new AtomicLong();
 
     private volatile Directory directory;
     private volatile @Nullable Receiver receiver;
     private volatile boolean closed;
 
-    Endpoint(Hello hello, TlsIdentity tls, NetworkThreads threads, Directory directory) {
-        this.hello = hello;
+    Endpoint(Hash ledger, Peer self, long session, TlsIdentity tls, NetworkThreads threads, Directory directory) {
+        this.ledger = ledger;
+        this.self = self;
+        this.session = session;
         this.tls = tls;
         this.threads = threads;
         this.directory = directory;
     }
 
-    Hello hello() {
-        return hello;
+    Hash ledger() {
+        return ledger;
+    }
+
+    Peer self() {
+        return self;
+    }
+
+    long session() {
+        return session;
     }
 
     TlsIdentity tls() {
@@ -40,6 +58,11 @@ final class Endpoint {
 
     NetworkThreads threads() {
         return threads;
+    }
+
+    /// The thread for a connection with this peer, who has proved its name or is to be dialled.
+    EventLoop threadFor(Peer peer, Lane lane) {
+        return directory.isUrgent(peer) ? threads.next(lane, peer instanceof Peer.Gateway) : threads.nextForWatcher();
     }
 
     Traffic traffic(Lane lane) {
@@ -65,15 +88,19 @@ final class Endpoint {
         return listener;
     }
 
-    /// Admits a peer only if it is on our ledger, and holds the key that the ledger lists for whom it claims to be.
-    void check(Hello theirs, PublicKey key) {
-        if (!theirs.ledger().equals(hello.ledger())) {
-            throw new Refusal("wrong_genesis", "the peer's genesis is " + theirs.ledger() + ", not " + hello.ledger());
-        }
-        Peer peer = theirs.sender();
-        if (!directory.lists(peer)) throw new Refusal("unknown_peer", "the ledger does not list " + peer);
-        if (!directory.pins(peer, key)) throw new Refusal("wrong_key", key + " is not the key of " + peer);
-        if (!theirs.refusal().isEmpty()) throw new Refusal("refused", "the peer answered " + theirs.refusal());
+    /// Charges a watcher or a gateway for the bytes that a connection has half read or not yet sent. Any number of
+    /// them may lie, so a bound for each connection would add up to more than the heap.
+    void buffered(Peer peer, Connection connection, long bytes) {
+        buffers.hold(peer.principal(), connection, bytes);
+    }
+
+    private void evict(Connection connection) {
+        evictions.incrementAndGet();
+        connection.close("greedy: the peer holds most of the shared buffers");
+    }
+
+    long evictions() {
+        return evictions.get();
     }
 
     /// Pins a new set of keys, and cuts off whoever is no longer in it.

@@ -8,13 +8,15 @@ import meridian.transport.loop.SocketLoop;
 import org.jspecify.annotations.Nullable;
 
 /// The I/O threads of a process, which any number of networks may share. Receivers check signatures on them, so each
-/// lane has its own, and so does the traffic with gateways: a vote waits for none of those.
+/// lane has its own, and so have gateways, watchers and strangers: a vote waits for none of those.
 public final class NetworkThreads implements AutoCloseable {
     private final IoThreads votes;
     private final IoThreads gateways;
     private final IoThreads data;
     private final IoThreads bulk;
     private final IoThreads queries;
+    private final IoThreads watchers;
+    private final IoThreads lobby;
     private final @Nullable EventLoop urgent;
 
     /// Sized to this machine.
@@ -29,6 +31,8 @@ public final class NetworkThreads implements AutoCloseable {
         data = new IoThreads("io-data", 2 * width);
         bulk = new IoThreads("io-bulk", 1);
         queries = new IoThreads("io-queries", width);
+        watchers = new IoThreads("io-watchers", width);
+        lobby = new IoThreads("io-lobby", 2 * width);
         urgent = null;
     }
 
@@ -38,6 +42,8 @@ public final class NetworkThreads implements AutoCloseable {
         data = shared.data;
         bulk = shared.bulk;
         queries = shared.queries;
+        watchers = shared.watchers;
+        lobby = shared.lobby;
         this.urgent = urgent;
     }
 
@@ -56,13 +62,17 @@ public final class NetworkThreads implements AutoCloseable {
         };
     }
 
-    /// Where connections wait until their lane is known.
+    EventLoop nextForWatcher() {
+        return watchers.next();
+    }
+
+    /// Where callers stay until they have proved who they are.
     IoThreads lobby() {
-        return gateways;
+        return lobby;
     }
 
     @Override
     public void close() {
-        List.of(gateways, votes, data, bulk, queries).forEach(IoThreads::close);
+        List.of(lobby, gateways, votes, data, bulk, queries, watchers).forEach(IoThreads::close);
     }
 }

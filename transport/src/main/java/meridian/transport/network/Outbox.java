@@ -98,6 +98,7 @@ final class Outbox {
             messages++;
             bytes += frame.limit();
         }
+        open.unsent(queuedBytes.get());
         if (messages == 0) return;
         open.flush();
         traffic.sentMessages.add(messages);

@@ -6,7 +6,7 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// The only bytes sent in the clear, ahead of TLS. They choose the thread that will serve the connection.
+/// The only bytes sent in the clear, ahead of TLS. The hello must bear them out.
 record Preamble(Lane lane, boolean fromGateway) implements Writable {
     static final int BYTES = 6;
 

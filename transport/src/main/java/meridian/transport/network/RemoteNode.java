@@ -56,9 +56,9 @@ final class RemoteNode {
         return !isUrgent() && System.nanoTime() - usedNanos >= FORGET_AFTER.toNanos();
     }
 
-    private boolean isUrgent() {
+    boolean isUrgent() {
         Directory directory = endpoint.directory();
-        return directory.isUrgent(peer) && directory.isUrgent(endpoint.hello().sender());
+        return directory.isUrgent(peer) && directory.isUrgent(endpoint.self());
     }
 
     void open(Lane lane) {
@@ -92,7 +92,7 @@ final class RemoteNode {
             if (problem != null) LOG.log(Level.INFO, "connected to " + peer.name());
             problem = null;
         }
-        boolean sendsBatches = endpoint.hello().sender() instanceof Peer.Gateway && isUrgent();
+        boolean sendsBatches = endpoint.self() instanceof Peer.Gateway && isUrgent();
         if (sendsBatches && lane == Lane.VOTES) open(Lane.DATA);
         Set<Lane> needed = sendsBatches ? Set.of(Lane.VOTES, Lane.DATA) : Set.of(Lane.VOTES);
         if (needed.contains(lane) && openLanes.containsAll(needed))

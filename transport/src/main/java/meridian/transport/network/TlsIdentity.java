@@ -22,7 +22,7 @@ import meridian.transport.io.Tls;
 ///
 /// The TLS key is made afresh at each start and is never stored. The identity key signs it once (see [Endorsement]),
 /// so that key can stay behind a [Signer]. TLS admits any peer that proves some identity; whether the ledger lists
-/// that identity is decided next, in [Endpoint#check], where a refusal can give its reason.
+/// that identity is decided next, in [Handshake#check], where a refusal can give its reason.
 final class TlsIdentity {
     private final SslContext client;
     private final SslContext server;

@@ -53,14 +53,17 @@ public final class TlsNetwork implements Network, AutoCloseable {
             Signer identity,
             Roster roster,
             InetSocketAddress listen) {
-        var hello = new Hello(ledger, new Peer.Node(name), newSession(), "");
-        return new TlsNetwork(new Endpoint(hello, new TlsIdentity(identity), threads, new Directory(roster)), listen);
+        var self = new Peer.Node(name);
+        return new TlsNetwork(
+                new Endpoint(ledger, self, newSession(), new TlsIdentity(identity), threads, new Directory(roster)),
+                listen);
     }
 
     public static TlsNetwork forGateway(NetworkThreads threads, Hash ledger, int bank, Signer identity, Roster roster) {
         long session = newSession();
-        var hello = new Hello(ledger, new Peer.Gateway(bank, session), session, "");
-        return new TlsNetwork(new Endpoint(hello, new TlsIdentity(identity), threads, new Directory(roster)), null);
+        var self = new Peer.Gateway(bank, session);
+        return new TlsNetwork(
+                new Endpoint(ledger, self, session, new TlsIdentity(identity), threads, new Directory(roster)), null);
     }
 
     private static long newSession() {
@@ -81,6 +84,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
         endpoint.pin(next);
         nodes.forEach((peer, node) -> {
             if (!Objects.equals(previous.addressOf(peer), next.addressOf(peer))) node.moved();
+            node.hurry(); // A refusal may have been the old roster's doing.
         });
     }
 
@@ -129,7 +133,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
     /// How others know this process.
     public Peer self() {
-        return endpoint.hello().sender();
+        return endpoint.self();
     }
 
     /// For each node that cannot be reached, the reason, led by a stable code such as `wrong_genesis`.
@@ -153,6 +157,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
     /// How many callers have been turned away.
     public long refusals() {
         return callers.refusals();
+    }
+
+    /// How many connections were closed because their peer held most of the shared buffers.
+    long evictions() {
+        return endpoint.evictions();
     }
 
     /// Leaves the threads running, since they may be shared.

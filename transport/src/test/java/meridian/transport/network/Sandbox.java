@@ -40,7 +40,7 @@ final class Sandbox implements AutoCloseable {
     final Signer keyOfA = newKey();
     final Signer keyOfB = newKey();
     final Signer gatewayKey = newKey();
-    final Roster roster;
+    Roster roster;
 
     private final List<TlsNetwork> networks = new ArrayList<>();
 
@@ -101,6 +101,14 @@ final class Sandbox implements AutoCloseable {
         var seed = new byte[Ed25519.SEED_BYTES];
         new SecureRandom().nextBytes(seed);
         return Ed25519.SCHEME.signer(seed);
+    }
+
+    /// Lists a watcher, for networks that are started from now on.
+    Peer.Node addWatcher(String name, Signer key, Address address) {
+        var nodes = new ArrayList<>(roster.nodes());
+        nodes.add(new Node(name, 0, key.key(), null, address, Location.UNKNOWN, false, false));
+        roster = new Roster(roster.banks(), nodes, roster.committee(), roster.parameters());
+        return new Peer.Node(name);
     }
 
     Node entry(Peer.Node peer) {
