@@ -11,6 +11,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.Message;
 import meridian.protocol.proof.EpochChain;
@@ -20,6 +21,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.audit.Accountability;
 import meridian.replica.catchup.Catchup;
+import meridian.replica.consensus.Waste;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerListener;
@@ -116,8 +118,15 @@ public final class Replica implements Part {
 
         @Override
         public void executed(ExecutedBlock block) {
+            long enacted = block.block().header().acts().isEmpty()
+                    ? 0
+                    : block.membership().enactments().stream()
+                            .filter(enactment -> enactment.at().height() == block.height())
+                            .count();
             ordering.executed(
                     new Standing(block.commit(), block.heads(), block.roster()),
+                    block.block().header(),
+                    Waste.of(block.block(), block.batchResults(), (int) enacted),
                     () -> IntStream.range(0, block.block().batches().size())
                             .mapToObj(block::batchProof)
                             .toList());
@@ -188,6 +197,11 @@ public final class Replica implements Part {
         @Override
         public void signedEarlier(Commit commit) {
             catchup.requireInChain(commit);
+        }
+
+        @Override
+        public void accuse(Misbehaviour proof) {
+            accountability.accuse(proof);
         }
 
         @Override

@@ -40,7 +40,7 @@ final class StoppedNode implements AutoCloseable {
         this.cluster = cluster;
         this.entry = entry;
         wasRunning = new Processes(cluster).stop(List.of(entry)) > 0;
-        lock = FolderLock.acquire(cluster.dataOf(entry));
+        lock = FolderLock.acquire(cluster.dataOf(entry)).upgraded();
         platform = new ThreadPlatform(
                 (_, _) -> {},
                 FileDisk.at(cluster.dataOf(entry)),

@@ -26,6 +26,7 @@ public final class Block implements Writable {
         this.sizeBytes = (int) bytes;
     }
 
+    /// A block of version 1. [ChainEnd#child] makes one that can be proposed.
     public static Block of(
             long epoch, long view, long height, Hash parent, long timeMillis, List<Batch> batches, List<Bytes> acts) {
         return new Block(new BlockHeader(epoch, view, height, parent, timeMillis, hashesOf(batches), acts), batches);
@@ -80,7 +81,7 @@ public final class Block implements Writable {
         return "block " + height() + " of view " + header.view();
     }
 
-    private static List<Hash> hashesOf(List<Batch> batches) {
+    static List<Hash> hashesOf(List<Batch> batches) {
         return batches.stream().map(Batch::hash).toList();
     }
 }

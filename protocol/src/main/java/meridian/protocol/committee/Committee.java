@@ -61,6 +61,13 @@ public record Committee(long epoch, long firstHeight, List<Member> members) impl
         return new Committee(epoch + 1, nextFirstHeight, next);
     }
 
+    /// The same members in the next epoch, with the seats turned as in [#next].
+    public Committee renewed(int leaderSeat, long nextFirstHeight) {
+        var next = new ArrayList<>(members);
+        Collections.rotate(next, -leaderSeat);
+        return new Committee(epoch + 1, nextFirstHeight, next);
+    }
+
     public static Committee read(Reader in) {
         return new Committee(in.u64(), in.u64(), in.list(MAX_SIZE, Member::read));
     }

@@ -13,7 +13,9 @@ import meridian.protocol.proof.History;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -22,11 +24,18 @@ import org.jspecify.annotations.Nullable;
 /// Two statements under one seat's name that make an [Offence]. No other pair can be constructed, so all that is left
 /// for [#isValid] to check is the signatures.
 ///
-/// @param divergence present exactly for [Offence#TWO_HISTORIES]
+/// @param exhibit present if the statements do not conflict by themselves
 public record Misbehaviour(
-        Signed<?> first, Signed<?> second, @Nullable Divergence divergence) implements Writable {
+        Signed<?> first, Signed<?> second, @Nullable Exhibit exhibit) implements Writable {
+    /// Ties together two statements at different heights.
+    public sealed interface Exhibit extends Writable permits Divergence, Fork {
+        /// The offence that it shows in these statements, the lower one first.
+        @Nullable
+        Offence offence(Statement first, Statement second);
+    }
+
     /// The leaf that the later COMMIT's history holds at the earlier one's height, and its path to that history's root.
-    public record Divergence(Hash leaf, List<Hash> path) implements Writable {
+    public record Divergence(Hash leaf, List<Hash> path) implements Exhibit {
         public Divergence {
             path = List.copyOf(path);
         }
@@ -36,6 +45,13 @@ public record Misbehaviour(
             return earlier.epoch() == later.epoch()
                     && !leaf.equals(History.leaf(earlier))
                     && Merkle.proves(later.historyRoot(), leaf, earlier.height(), later.height(), path);
+        }
+
+        @Override
+        public @Nullable Offence offence(Statement first, Statement second) {
+            return first instanceof Commit earlier && second instanceof Commit later && separates(earlier, later)
+                    ? Offence.TWO_HISTORIES
+                    : null;
         }
 
         static Divergence read(Reader in) {
@@ -50,12 +66,7 @@ public record Misbehaviour(
 
     public Misbehaviour {
         require(first.seat() == second.seat(), "the statements are by different members");
-        boolean conflict = divergence == null
-                ? Offence.of(first.statement(), second.statement()) != null
-                : first.statement() instanceof Commit earlier
-                        && second.statement() instanceof Commit later
-                        && divergence.separates(earlier, later);
-        require(conflict, "an honest member could have signed both statements");
+        require(offenceOf(first, second, exhibit) != null, "an honest member could have signed both statements");
     }
 
     /// The offence that two statements make by themselves, in either order, if they make one.
@@ -66,9 +77,18 @@ public record Misbehaviour(
     }
 
     public Offence offence() {
-        return divergence != null
-                ? Offence.TWO_HISTORIES
-                : requireNonNull(Offence.of(first.statement(), second.statement()));
+        return requireNonNull(offenceOf(first, second, exhibit));
+    }
+
+    private static @Nullable Offence offenceOf(Signed<?> first, Signed<?> second, @Nullable Exhibit exhibit) {
+        return exhibit == null
+                ? Offence.of(first.statement(), second.statement())
+                : exhibit.offence(first.statement(), second.statement());
+    }
+
+    /// The newest version among its statements.
+    public int version() {
+        return Math.max(first.statement().version(), second.statement().version());
     }
 
     public long epoch() {
@@ -97,7 +117,8 @@ public record Misbehaviour(
 
     private String deed() {
         return switch (offence()) {
-            case TWO_BLOCKS -> twoBlocks((Vote) first.statement());
+            case TWO_BLOCKS -> twoBlocks((Vote) first.statement(), (Vote) second.statement());
+            case TWO_BRANCHES -> twoBranches((Vote) first.statement(), (Vote) second.statement());
             case FINALIZE_AND_SKIP -> finalizeAndSkip((Vote) first.statement(), (Nullify) second.statement());
             case TWO_RESULTS -> "signed two different results for height " + heightOf(first);
             case TWO_HISTORIES ->
@@ -109,13 +130,22 @@ public record Misbehaviour(
         };
     }
 
-    private static String twoBlocks(Vote vote) {
+    private static String twoBlocks(Vote vote, Vote other) {
         String verb = switch (vote.kind()) {
             case PROPOSE -> "proposed";
             case NOTARIZE -> "voted for";
-            case FINALIZE -> "voted to finalize";
+            case FINALIZE -> other.kind() == vote.kind() ? "voted to finalize" : "voted for";
         };
         return "%s two different blocks for height %s of view %s".formatted(verb, vote.height(), vote.view());
+    }
+
+    private static String twoBranches(Vote lower, Vote higher) {
+        return "%s blocks on rival branches of view %s, at heights %s and %s"
+                .formatted(
+                        lower.kind() == Vote.Kind.PROPOSE ? "proposed" : "voted for",
+                        lower.view(),
+                        lower.height(),
+                        higher.height());
     }
 
     private static String finalizeAndSkip(Vote vote, Nullify nullify) {
@@ -128,13 +158,26 @@ public record Misbehaviour(
     }
 
     public static Misbehaviour read(Reader in) {
-        return new Misbehaviour(Signed.readAny(in), Signed.readAny(in), in.optional(Divergence::read));
+        return new Misbehaviour(Signed.readAny(in), Signed.readAny(in), readExhibit(in));
+    }
+
+    private static @Nullable Exhibit readExhibit(Reader in) {
+        return switch (in.u8()) {
+            case 0 -> null;
+            case 1 -> Divergence.read(in);
+            case 2 -> Fork.read(in);
+            default -> throw new MalformedException("unknown kind of exhibit");
+        };
     }
 
     @Override
     public void write(Writer out) {
         Signed.writeAny(out, first);
         Signed.writeAny(out, second);
-        out.optional(divergence);
+        switch (exhibit) {
+            case null -> out.u8(0);
+            case Divergence divergence -> out.u8(1).put(divergence);
+            case Fork fork -> out.u8(2).put(fork);
+        }
     }
 }

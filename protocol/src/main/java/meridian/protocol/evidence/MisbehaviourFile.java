@@ -21,7 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
 /// A proof of cheating as a JSON file, with the handovers that lead from the genesis to the culprit's committee. An
 /// instance has been checked.
 public final class MisbehaviourFile {
-    public static final String FORMAT = "meridian-misbehaviour/1";
+    public static final String FORMAT = "meridian-misbehaviour/2";
+    /// For a proof whose statements are all of version 1, so that every verifier that can read them does.
+    public static final String FIRST_FORMAT = "meridian-misbehaviour/1";
 
     private final Misbehaviour proof;
     private final EpochChain epochs;
@@ -42,7 +44,7 @@ public final class MisbehaviourFile {
     /// @param genesis the chain of the founding committee
     /// @throws MalformedException with the reason, if the file proves nothing or claims what it does not prove
     public static MisbehaviourFile verify(JsonNode json, EpochChain genesis) {
-        Json.requireFormat(json, FORMAT);
+        if (!FIRST_FORMAT.equals(json.path("format").stringValue(""))) Json.requireFormat(json, FORMAT);
         Hash ledger = Json.parsed(json, "ledger", Hash::fromHex);
         require(ledger.equals(genesis.domain().ledger()), "the proof is from another ledger");
         List<Handover> handovers = Json.texts(
@@ -71,7 +73,7 @@ public final class MisbehaviourFile {
 
     public ObjectNode toJson() {
         ObjectNode json = Json.object()
-                .put("format", FORMAT)
+                .put("format", proof.version() == 1 ? FIRST_FORMAT : FORMAT)
                 .put("ledger", epochs.domain().ledger().toString())
                 .put("summary", describe())
                 .put("bank", culprit().bankName())

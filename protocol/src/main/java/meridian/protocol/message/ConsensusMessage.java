@@ -15,6 +15,7 @@ import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writer;
@@ -33,7 +34,7 @@ public sealed interface ConsensusMessage extends Message {
             .with(7, CommitCertified.class, in -> new CommitCertified(Certificate.readCommit(in)))
             .with(8, Heartbeat.class, Heartbeat::read)
             .with(9, WantBlock.class, in -> new WantBlock(Hash.read(in)))
-            .with(10, FoundBlock.class, in -> new FoundBlock(BlockHeader.read(in)))
+            .with(10, FoundBlock.class, in -> new FoundBlock(BlockHeader.read(in), in.optional(Signature::read)))
             .with(
                     11,
                     WantBatches.class,
@@ -49,31 +50,35 @@ public sealed interface ConsensusMessage extends Message {
         return Lane.VOTES;
     }
 
-    /// The leader's next block. The first of a view carries the nullification that says where the view starts.
-    record Proposal(
-            BlockHeader header,
-            int seat,
-            Signature signature,
-            @Nullable Nullification opening) implements ConsensusMessage {
+    /// A block with its proposer's PROPOSE, not yet known to be valid.
+    record Proposal(BlockHeader header, Signature signature) implements ConsensusMessage {
+        public Proposal {
+            MalformedException.require(header.version() > 1, "a header of version 1 cannot be proposed");
+        }
+
+        public int seat() {
+            return header.descent().proposer();
+        }
+
         public Signed<Vote> signed() {
-            var vote = new Vote(Vote.Kind.PROPOSE, header.epoch(), header.view(), header.height(), header.hash());
-            return new Signed<>(vote, seat, signature);
+            return new Signed<>(header.vote(Vote.Kind.PROPOSE), seat(), signature);
         }
 
         @Override
         public List<Signed<?>> statements() {
-            var all = new ArrayList<Signed<?>>(opening == null ? List.of() : new ViewOpened(opening).statements());
+            Nullification opening = header.descent().opening();
+            var all = new ArrayList<Signed<?>>(opening == null ? List.of() : opening.statements());
             all.add(signed());
             return all;
         }
 
         static Proposal read(Reader in) {
-            return new Proposal(BlockHeader.read(in), in.u8(), Signature.read(in), in.optional(Nullification::read));
+            return new Proposal(BlockHeader.read(in), Signature.read(in));
         }
 
         @Override
         public void write(Writer out) {
-            out.put(header).u8(seat).put(signature).optional(opening);
+            out.put(header).put(signature);
         }
     }
 
@@ -135,7 +140,7 @@ public sealed interface ConsensusMessage extends Message {
     record ViewOpened(Nullification nullification) implements ConsensusMessage {
         @Override
         public List<Signed<?>> statements() {
-            return with(nullification.votes(), nullification.notarization());
+            return nullification.statements();
         }
 
         @Override
@@ -205,10 +210,23 @@ public sealed interface ConsensusMessage extends Message {
         }
     }
 
-    record FoundBlock(BlockHeader header) implements ConsensusMessage {
+    /// A header that was asked for.
+    ///
+    /// @param signature its PROPOSE, if the sender has it. Without that it counts only below a quorum's vote
+    record FoundBlock(BlockHeader header, @Nullable Signature signature) implements ConsensusMessage {
+        public @Nullable Proposal proposal() {
+            return signature == null || header.version() == 1 ? null : new Proposal(header, signature);
+        }
+
+        @Override
+        public List<Signed<?>> statements() {
+            Proposal proposal = proposal();
+            return proposal == null ? List.of() : proposal.statements();
+        }
+
         @Override
         public void write(Writer out) {
-            out.put(header);
+            out.put(header).optional(signature);
         }
     }
 

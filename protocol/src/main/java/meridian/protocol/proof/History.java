@@ -1,9 +1,9 @@
 package meridian.protocol.proof;
 
-import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -28,31 +28,25 @@ public record History(long size, List<Hash> peaks) implements Writable {
     /// The history with the commit of height [#size] appended.
     public History with(Commit commit) {
         if (commit.height() != size) throw new IllegalArgumentException("the next height is " + size);
-        int merged = Long.numberOfTrailingZeros(~size);
-        var next = new ArrayList<Hash>(peaks.size() - merged + 1);
-        next.add(join(leaf(commit), 0, merged));
-        next.addAll(peaks.subList(merged, peaks.size()));
-        return new History(size + 1, next);
+        return new History(size + 1, edge().with(leaf(commit)).roots());
     }
 
     /// The history root in the commit of height [#size].
     public Hash root() {
-        return peaks.isEmpty() ? Hash.ZERO : join(peaks.getFirst(), 1, peaks.size());
+        return edge().root();
     }
 
     /// The subtree of at most `2^level` leaves that ends with the next commit.
     Hash subtreeEndingWith(Commit commit, int level) {
-        return join(leaf(commit), 0, peaksBelow(level));
+        return edge().join(leaf(commit), 0, peaksBelow(level));
     }
 
     int peaksBelow(int level) {
         return Long.bitCount(size & ((1L << level) - 1));
     }
 
-    private Hash join(Hash right, int fromPeak, int toPeak) {
-        Hash node = right;
-        for (int i = fromPeak; i < toPeak; i++) node = Merkle.parent(peaks.get(i), node);
-        return node;
+    private Peaks edge() {
+        return new Peaks(size, peaks);
     }
 
     public static History read(Reader in) {

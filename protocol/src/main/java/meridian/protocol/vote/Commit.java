@@ -26,6 +26,11 @@ public record Commit(
     }
 
     @Override
+    public int version() {
+        return 1;
+    }
+
+    @Override
     public String purpose() {
         return "commit/1";
     }

@@ -1,8 +1,11 @@
 package meridian.protocol.vote;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -34,6 +37,18 @@ public record Nullification(
                 .map(vote -> vote.statement().lock())
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    /// The lineage of the blocks of a view that this opens. The notarization names the lineage before, so this one hash
+    /// covers every opening on their chain in the epoch.
+    public Hash lineage() {
+        return Sha256.of("opening/1", this);
+    }
+
+    public List<Signed<?>> statements() {
+        var all = new ArrayList<Signed<?>>(votes);
+        if (notarization != null) all.addAll(notarization.signed());
+        return all;
     }
 
     public boolean isValid(SigningDomain domain, Committee committee) {

@@ -2,20 +2,38 @@ package meridian.protocol.vote;
 
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// A member leaves a view for good, and swears that it has finalized nothing above its lock.
-public record Nullify(long epoch, long view, Rank lock) implements Statement {
+///
+/// @param version 1 is only read, and names no tip
+public record Nullify(
+        int version,
+        long epoch,
+        long view,
+        Rank lock,
+        @Nullable Tip tip) implements Statement {
+    public Nullify(long epoch, long view, Rank lock, @Nullable Tip tip) {
+        this(2, epoch, view, lock, tip);
+    }
+
+    public Nullify(long epoch, long view, Rank lock) {
+        this(epoch, view, lock, null);
+    }
+
     @Override
     public String purpose() {
-        return "nullify/1";
+        return "nullify/" + version;
     }
 
     public static Nullify read(Reader in) {
-        return new Nullify(in.u64(), in.u64(), Rank.read(in));
+        int version = in.version(2);
+        return new Nullify(version, in.u64(), in.u64(), Rank.read(in), version == 1 ? null : in.optional(Tip::read));
     }
 
     @Override
     public void write(Writer out) {
-        out.u64(epoch).u64(view).put(lock);
+        out.version(version).u64(epoch).u64(view).put(lock);
+        if (version > 1) out.optional(tip);
     }
 }

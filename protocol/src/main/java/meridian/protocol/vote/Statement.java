@@ -12,4 +12,7 @@ public sealed interface Statement extends Signable permits Vote, Nullify, Commit
             .with(3, Commit.class, Commit::read);
 
     long epoch();
+
+    /// The version of its format, which its purpose ends in.
+    int version();
 }

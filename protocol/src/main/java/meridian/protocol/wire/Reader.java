@@ -61,6 +61,14 @@ public final class Reader {
         return holding(8).getLong();
     }
 
+    /// Takes the byte that [Writer#version] wrote, and gives 1 for a value without one.
+    public int version(int newest) {
+        if (holding(1).get(buffer.position()) >= 0) return 1;
+        int version = u8() & Byte.MAX_VALUE;
+        require(version > 1 && version <= newest, "unknown version of a value");
+        return version;
+    }
+
     public boolean bool() {
         int value = u8();
         require(value <= 1, "a flag is neither 0 nor 1");

@@ -46,6 +46,11 @@ public final class Writer {
         return this;
     }
 
+    /// Marks a later version of a value whose first version begins with a byte below 128, and has no mark.
+    public Writer version(int version) {
+        return version == 1 ? this : u8(0x80 | version);
+    }
+
     public Writer bool(boolean value) {
         return u8(value ? 1 : 0);
     }

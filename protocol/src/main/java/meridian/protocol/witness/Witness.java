@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.EvidenceMessage.Acknowledge;
 import meridian.protocol.message.EvidenceMessage.Dispute;
@@ -128,6 +129,11 @@ public final class Witness implements Receiver {
             intake.settle(result, view, loop.nanoTime());
             if (settings.reportsEveryResult()) unreported.add(result);
         });
+    }
+
+    /// The host has found an offence that takes more than the statements to see.
+    public void accuse(Misbehaviour proof) {
+        inbox.add(() -> charges.press(proof));
     }
 
     /// Answers [Host#recall].

@@ -151,6 +151,10 @@ public final class Accountability implements Part {
         loop.post(() -> raise(Alarm.of(divergence.height(), fault, certificate, epochs)));
     }
 
+    public void accuse(Misbehaviour proof) {
+        witness.accuse(proof);
+    }
+
     public AuditReport report() {
         return new AuditReport(charges, epochs, halt, alarms.current(), lane.checked());
     }

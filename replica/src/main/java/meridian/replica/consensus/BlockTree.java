@@ -96,9 +96,29 @@ final class BlockTree {
         links.values().removeIf(link -> !link.kept && link.header.view() < view - 1);
     }
 
-    /// The way to a block that the leader signed or a quorum backed. Whatever it lacks is asked for.
+    @Nullable
+    BlockHeader header(Hash hash) {
+        Link link = links.get(hash);
+        return link == null ? null : link.header;
+    }
+
+    /// A view's first block is admitted only on top of what its opening names, so a quorum vouches for its parent.
+    static boolean beginsView(BlockHeader header) {
+        return header.version() > 1 && header.descent().beginsView();
+    }
+
+    /// The way to a block that a quorum backed, or that this node has. Whatever it lacks is asked for.
     Path pathTo(Hash target, long height) {
-        List<Link> headers = headersTo(target, height);
+        return pathTo(target, height, true);
+    }
+
+    /// The way to a block that only its proposer has signed.
+    Path pathToProposed(Link target) {
+        return pathTo(target.hash, target.height(), false);
+    }
+
+    private Path pathTo(Hash target, long height, boolean vouched) {
+        List<Link> headers = headersTo(target, height, vouched);
         if (headers == null) return new Path(root, List.of(), false);
         var whole = new ArrayList<Link>(headers.size());
         long timeMillis = root.timeMillis();
@@ -114,15 +134,17 @@ final class BlockTree {
         return new Path(root, whole, whole.size() == headers.size());
     }
 
-    private @Nullable List<Link> headersTo(Hash target, long targetHeight) {
+    private @Nullable List<Link> headersTo(Hash target, long targetHeight, boolean targetVouched) {
         if (targetHeight < root.height() || isFarBehind()) return null;
         var headers = new ArrayList<Link>();
         Hash hash = target;
+        boolean vouched = targetVouched;
         for (long height = targetHeight; height > root.height(); height--) {
             Link link = links.get(hash);
-            if (link == null) fetcher.wantBlock(hash);
+            if (link == null) fetcher.wantBlock(hash, height, vouched, Lender.ANCESTORS);
             if (link == null || link.height() != height) return null;
             headers.add(link);
+            vouched |= beginsView(link.header);
             hash = link.header.parent();
         }
         return hash.equals(root.block()) ? headers.reversed() : null;

@@ -1,6 +1,7 @@
 package meridian.replica.consensus;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -8,10 +9,13 @@ import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -25,8 +29,6 @@ import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
-import meridian.protocol.vote.Signed;
-import meridian.protocol.vote.Vote;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class Consensus {
     private static final System.Logger LOG = System.getLogger(Consensus.class.getName());
 
+    /// Bounds whatever a leader can do that no other rule notices.
+    private static final long MAX_VIEW_NANOS = Duration.ofSeconds(55).toNanos();
+
     /// What outlives an epoch.
     public record Surroundings(
             OrderingSettings settings,
@@ -48,7 +53,8 @@ public final class Consensus {
             Patience patience,
             LongSupplier syncNanos,
             Predicate<PublicKey> provenCheat,
-            Consumer<Block> execute) {}
+            Consumer<Block> execute,
+            Consumer<Misbehaviour> accuse) {}
 
     private final Surroundings around;
     private final Seat seat;
@@ -66,6 +72,7 @@ public final class Consensus {
     private final Coalesced advancing;
     private @Nullable Proposer proposer;
     private long view;
+    private Proposals proposals = new Proposals();
     private long resignedView;
     private long tickedNanos;
 
@@ -118,46 +125,78 @@ public final class Consensus {
     /// A message from the member in seat `from`. A vote counts only from its own signer.
     public void receive(int from, ConsensusMessage message, long arrivedNanos) {
         switch (message) {
-            case Proposal proposal -> receive(from, proposal, arrivedNanos);
+            case Proposal proposal when proposal.seat() == from -> admit(proposal, arrivedNanos);
             case Voted(var vote) when vote.seat() == from -> voter.count(vote, false);
             case Nullified vote when vote.vote().seat() == from -> pacemaker.receive(vote);
             case ViewOpened(var nullification)
             when nullification.view() >= view && isValid(nullification) -> open(nullification);
             case VoteCertified(var certificate)
             when voter.isNews(certificate.statement()) && certificate.isValid(seat.domain(), seat.committee()) -> {
-                voter.certified(certificate);
+                guard.reach(certificate);
                 if (guard.view() != view) enterView();
+                voter.certified(certificate);
             }
             case Heartbeat _ -> pacemaker.weighSuspicions();
             case Holding holding -> holdings.heard(from, holding);
             case WantBlock(var block) -> lender.lendBlock(from, block);
             case WantBatches request -> lender.lendBatches(from, request);
-            case FoundBlock(var header) -> found(header);
+            case FoundBlock found -> found(found, arrivedNanos);
             default -> {}
         }
     }
 
-    private void receive(int from, Proposal proposal, long arrivedNanos) {
+    /// Keeps a block of the current view that its leader has signed, unless it rivals another. That proves an offence.
+    private void admit(Proposal proposal, long arrivedNanos) {
         BlockHeader header = proposal.header();
-        if (from != proposal.seat() || from != seat.committee().leaderSeat(header.view()) || header.view() < view)
+        Descent descent = header.descent();
+        if (header.view() < view || proposal.seat() != seat.committee().leaderSeat(header.view()) || descent.endsTurn())
             return;
-        Nullification opening = proposal.opening();
-        if (opening != null) {
-            if (opening.view() != header.view() - 1 || !isValid(opening)) return;
-            open(opening);
+        Link known = tree.get(header.hash());
+        if ((known != null && known.signature != null) || !opensItsView(header)) return;
+        boolean inReach =
+                header.view() == view && header.height() > tree.root().height() && header.height() <= voter.horizon();
+        if (!inReach || !proposals.hasRoomFor(proposal) || !proposal.signed().isValid(seat.domain(), seat.committee()))
+            return;
+        Misbehaviour conflict = proposals.conflictWith(proposal);
+        if (conflict != null) {
+            around.accuse().accept(conflict);
+            pacemaker.suspect(Grievance.CHEATING);
+            return;
         }
-        Signed<Vote> signed = proposal.signed();
-        if (!voter.wants(header) || !signed.isValid(seat.domain(), seat.committee())) return;
+        proposals.add(proposal);
         around.arrivals().collect();
-        voter.follow(tree.add(signed.statement().block(), header), opening, arrivedNanos);
+        Link link = tree.add(header.hash(), header);
+        link.signature = proposal.signature();
+        voter.follow(link, arrivedNanos);
     }
 
-    private void found(BlockHeader header) {
-        Hash hash = header.hash();
-        if (!fetcher.wantsBlock(hash) || header.epoch() != seat.epoch() || header.height() > voter.horizon()) return;
-        if (tree.get(header.parent()) == null && header.height() > tree.root().height() + 1)
-            fetcher.expectParent(hash, header.parent());
-        tree.add(hash, header);
+    /// A view's first block must stand where its opening says, and that opening moves this node into the view.
+    private boolean opensItsView(BlockHeader header) {
+        Nullification opening = header.descent().opening();
+        if (!header.descent().beginsView()) return opening == null;
+        if (opening != null) {
+            if (opening.view() != header.view() - 1 || !(opening.equals(guard.opening()) || isValid(opening)))
+                return false;
+            open(opening);
+        }
+        ChainEnd start = guard.startOfView(opening);
+        return start != null && start.isContinuedBy(header);
+    }
+
+    private void found(FoundBlock found, long arrivedNanos) {
+        BlockHeader header = found.header();
+        if (!fetcher.wants(header) || header.epoch() != seat.epoch()) return;
+        boolean vouched = fetcher.isVouchedFor(header);
+        int ancestors = fetcher.ancestorsAfter(header);
+        Proposal proposal = found.proposal();
+        if (proposal != null) admit(proposal, arrivedNanos);
+        if (vouched) tree.add(header.hash(), header);
+        if (tree.get(header.hash()) == null) return;
+        if (ancestors > 0
+                && tree.get(header.parent()) == null
+                && header.height() > tree.root().height() + 1)
+            fetcher.wantBlock(
+                    header.parent(), header.height() - 1, vouched || BlockTree.beginsView(header), ancestors - 1);
         advance();
     }
 
@@ -177,7 +216,10 @@ public final class Consensus {
         finalizer.deliverFromRoot();
     }
 
-    public void executed(Executed root) {
+    /// The block has been executed, and is the new root.
+    public void executed(Executed root, BlockHeader block, Waste waste) {
+        proposals.dropUpTo(root.height());
+        if (block.view() == view) watch.executed(waste);
         finalizer.executed(root.block());
         tree.executed(root);
     }
@@ -191,6 +233,7 @@ public final class Consensus {
     /// A certified result implies that its block is final.
     public void certified(Commit commit) {
         tree.certified(commit.height());
+        proposals.dropUpTo(commit.height() - BlockTree.MAX_DEPTH);
         finalizer.reach(commit.block(), commit.height());
         voter.prune();
         releaseBatches(commit);
@@ -239,6 +282,7 @@ public final class Consensus {
                         + seat.peer(shared.leaderSeat()).name()
                         + (reason == null ? "" : "; the last leader was " + reason));
         proposer = null;
+        proposals = new Proposals();
         tree.dropUnbackedBefore(view);
         watch.enteredView();
         voter.enteredView();
@@ -251,12 +295,12 @@ public final class Consensus {
 
     private void lead() {
         long ledView = view;
-        Hash start = guard.startOfView(guard.opening());
+        ChainEnd start = guard.startOfView(guard.opening());
         boolean leads = start != null && guard.lead(() -> seat.post(() -> begin(ledView, start)));
         if (!leads) resignedView = view;
     }
 
-    private void begin(long ledView, Hash start) {
+    private void begin(long ledView, ChainEnd start) {
         if (view != ledView) return;
         proposer = new Proposer(shared, shortcuts, voter, start);
         proposer.wake();
@@ -300,6 +344,7 @@ public final class Consensus {
     }
 
     private @Nullable Grievance grievance() {
+        if (watch.inViewNanos() > MAX_VIEW_NANOS) return Grievance.EXPIRED;
         if (shared.isLeader()) return resignedView == view ? Grievance.RESIGNED : watch.grievance();
         // If every leader looks gone, the pause keeps the views from spinning.
         if (shared.patience().isFailing()

@@ -50,7 +50,7 @@ final class Debts {
     @Nullable
     Grievance grievance(Link tip, long proposedNanos, long timeoutNanos, boolean congested) {
         long now = seat.now();
-        Path path = shared.tree().pathTo(tip.hash, tip.height());
+        Path path = shared.tree().pathToProposed(tip);
         // A leader can keep its newest block incomplete for ever, so after a moment it is judged by the whole ones.
         if (path.complete() || shared.tree().isFarBehind()) completeNanos = now;
         if (path.complete() || now - completeNanos >= INCOMPLETE_GRACE_NANOS) {

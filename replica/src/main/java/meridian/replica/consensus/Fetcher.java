@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
@@ -23,6 +24,9 @@ final class Fetcher {
         long dueNanos;
         long repeatedNanos;
         int attempts;
+        /// For a header: its height, and whether a quorum has voted for it or for a descendant.
+        long height;
+        boolean vouched;
         /// How many more ancestors may follow this header before the tree has to ask again.
         int ancestors;
 
@@ -44,15 +48,12 @@ final class Fetcher {
         this.seat = seat;
     }
 
-    void wantBlock(Hash block) {
-        want(block, block).ancestors = Lender.ANCESTORS;
-    }
-
-    /// Makes room for the parent of a wanted header, which the same answer brings. A header vouches only for its
-    /// parent's hash, so without a limit a liar could feed an endless chain of them.
-    void expectParent(Hash child, Hash parent) {
-        Want wanted = wants.get(child);
-        if (wanted != null && wanted.ancestors > 0) want(parent, parent).ancestors = wanted.ancestors - 1;
+    /// @param ancestors how many more may come in the same answer
+    void wantBlock(Hash block, long height, boolean vouched, int ancestors) {
+        Want want = want(block, block);
+        if (vouched || !want.vouched) want.height = height;
+        want.vouched |= vouched;
+        want.ancestors = ancestors;
     }
 
     void wantBatch(Hash block, Hash batch) {
@@ -75,8 +76,20 @@ final class Fetcher {
         return want;
     }
 
-    boolean wantsBlock(Hash block) {
-        return block.equals(blockWanting(block));
+    boolean wants(BlockHeader header) {
+        Want want = wants.get(header.hash());
+        return want != null && want.height == header.height();
+    }
+
+    int ancestorsAfter(BlockHeader header) {
+        Want want = wants.get(header.hash());
+        return want == null ? 0 : want.ancestors;
+    }
+
+    /// Whether a wanted header needs no signature of its own.
+    boolean isVouchedFor(BlockHeader header) {
+        Want want = wants.get(header.hash());
+        return want != null && want.vouched;
     }
 
     @Nullable

@@ -12,10 +12,12 @@ public enum Grievance {
     WITHHOLDING,
     /// It stays within the timeout but is slower than the network explains.
     SLOW,
-    /// It fills its blocks with batches that execution skips.
+    /// It fills its blocks with batches or acts that execution refuses.
     PADDING,
     /// It holds ledger time back.
     CLOCK_BEHIND,
+    /// Its view has lasted as long as any may.
+    EXPIRED,
     /// A proof shows that it cheated.
     CHEATING
 }

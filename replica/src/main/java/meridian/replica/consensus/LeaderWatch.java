@@ -74,8 +74,8 @@ final class LeaderWatch {
         if (link.height() > notarizedHeight) unnotarized.add(new Waiting(link.height(), seat.now()));
     }
 
-    void votingOn(Path path) {
-        padding.inspect(path);
+    void executed(Waste waste) {
+        padding.executed(waste);
     }
 
     /// A leader can also be slow by sending its blocks late to just enough members, which the others see only here.

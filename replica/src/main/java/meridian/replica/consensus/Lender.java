@@ -40,7 +40,7 @@ final class Lender {
         Link link = tree.get(hash);
         for (int sent = 0; link != null && sent < ANCESTORS; sent++) {
             if (!allows(to, link.header.encoded().length)) return;
-            seat.send(to, new FoundBlock(link.header));
+            seat.send(to, new FoundBlock(link.header, link.signature));
             link = tree.get(link.header.parent());
         }
     }

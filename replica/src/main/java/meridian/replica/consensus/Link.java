@@ -9,6 +9,7 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signature;
 import meridian.replica.pool.Heads;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class Link {
 
     @Nullable
     Block block;
+    /// Its PROPOSE, which has been checked. A block that a quorum vouches for may come without.
+    @Nullable
+    Signature signature;
+
     /// Whether the journal has the block.
     boolean kept;
     /// Whether it was handed to execution as final.
@@ -39,9 +44,6 @@ final class Link {
 
     @Nullable
     Heads heads;
-
-    /// The size of its batches that execution will skip. Known together with the heads.
-    int skippedBytes;
 
     Link(Hash hash, BlockHeader header) {
         this.hash = hash;
@@ -56,7 +58,8 @@ final class Link {
         return Objects.requireNonNull(block, "the block is not whole");
     }
 
+    /// Of its batches and its acts, once it is whole.
     int sizeBytes() {
-        return block == null ? 0 : block.sizeBytes();
+        return block == null ? 0 : block.sizeBytes() + header.actBytes();
     }
 }

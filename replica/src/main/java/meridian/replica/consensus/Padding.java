@@ -3,8 +3,7 @@ package meridian.replica.consensus;
 import java.util.List;
 import meridian.protocol.roster.Bank;
 
-/// Counts the batches of a view's blocks that execution will skip. They would pass for congestion, and every archive
-/// would have to keep them.
+/// Adds up the [Waste] in a view's final blocks.
 ///
 /// An honest leader orders batches in vain only until it has executed an act that takes their key out of force. A bank
 /// can time that as it likes, so each change to the banks excuses a window's worth, for a moment.
@@ -16,7 +15,7 @@ final class Padding {
     private List<Bank> banks;
     private long excusedBytes;
     private long excusedUntilNanos;
-    private long inspectedHeight;
+
     private long skippedBytes;
 
     Padding(Shared shared) {
@@ -25,7 +24,7 @@ final class Padding {
     }
 
     void enteredView() {
-        inspectedHeight = 0;
+
         skippedBytes = 0;
     }
 
@@ -33,19 +32,11 @@ final class Padding {
         return skippedBytes > TOLERATED_BYTES;
     }
 
-    /// Counts the blocks that are new on this path. Every block passes here before it is voted for.
-    void inspect(Path path) {
-        renewExcuse(path.root().roster().banks());
-        if (path.height() <= inspectedHeight) return;
-        var _ = path.heads();
-        for (Link link : path.links()) {
-            if (link.height() <= inspectedHeight
-                    || link.header.view() != shared.guard().view()) continue;
-            long excused = Math.min(link.skippedBytes, excusedBytes);
-            excusedBytes -= excused;
-            skippedBytes += link.skippedBytes - excused;
-        }
-        inspectedHeight = path.height();
+    void executed(Waste waste) {
+        renewExcuse(shared.tree().root().roster().banks());
+        long excused = Math.min(waste.revokedBytes(), excusedBytes);
+        excusedBytes -= excused;
+        skippedBytes += waste.spentBytes() + waste.revokedBytes() - excused;
     }
 
     private void renewExcuse(List<Bank> inForce) {

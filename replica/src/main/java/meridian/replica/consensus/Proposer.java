@@ -4,11 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.vote.Nullification;
-import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
@@ -37,8 +36,7 @@ final class Proposer {
     private final long view;
     private final long cautiousUntilNanos;
     private final @Nullable Nullification opening;
-    private Hash tip;
-    private long tipHeight;
+    private ChainEnd end;
     private boolean first = true;
     private boolean scheduled;
     private long proposedNanos;
@@ -48,7 +46,7 @@ final class Proposer {
     private long busySinceNanos;
 
     /// The guard has made the claim to lead durable.
-    Proposer(Shared shared, Shortcuts shortcuts, Voter voter, Hash start) {
+    Proposer(Shared shared, Shortcuts shortcuts, Voter voter, ChainEnd start) {
         this.shared = shared;
         this.seat = shared.seat();
         this.selector = new FairSelector(shared.batches());
@@ -58,8 +56,7 @@ final class Proposer {
         this.view = shared.guard().view();
         this.opening = shared.guard().opening();
         this.cautiousUntilNanos = seat.now() + (shared.patience().lastViewFailed() ? CAUTION_NANOS : 0);
-        this.tip = start;
-        this.tipHeight = (opening == null ? Rank.base(seat.committee()) : opening.highestLock()).height();
+        this.end = start;
     }
 
     /// Proposes as soon as the block interval allows, if there is then anything to propose.
@@ -91,25 +88,26 @@ final class Proposer {
     }
 
     boolean awaits(Batch batch) {
-        Path path = shared.tree().pathTo(tip, tipHeight);
+        Path path = shared.tree().pathTo(end.block(), end.height());
         return path.complete() && path.heads().of(batch.bank()).after(batch) != null;
     }
 
     private void propose() {
         long startedNanos = seat.now();
         if (shared.guard().view() != view || shared.guard().hasNullified()) return;
-        if (!first && tipHeight - voter.finalizedHeight() >= MAX_UNFINALIZED_BLOCKS) return;
+        if (!first && end.height() - voter.finalizedHeight() >= MAX_UNFINALIZED_BLOCKS) return;
         shared.arrivals().collect();
-        Path path = shared.tree().pathTo(tip, tipHeight);
+        Path path = shared.tree().pathTo(end.block(), end.height());
         if (!path.complete()) return;
         Heads heads = path.heads();
-        InFlight inFlight = shared.tree().inFlight(tip);
+        InFlight inFlight = shared.tree().inFlight(end.block());
         long room = pace.windowBytes() - inFlight.bytes();
         shortcuts.busy(isBusy(inFlight.bytes()));
         List<Batch> batches = selector.select(heads, Math.min(room, BUDGET_BYTES), inFlight::assuredBytes, shortcuts);
         List<Bytes> acts = shared.acts().waiting().stream()
-                .limit(Limits.BLOCK_ACTS)
                 .map(ActPool.Waiting::act)
+                .filter(act -> !path.carries(act))
+                .limit(Limits.BLOCK_ACTS)
                 .toList();
         boolean due = first
                 || seat.now() - proposedNanos
@@ -122,7 +120,7 @@ final class Proposer {
         if (isIdle && awaitsRestOfBurst()) return;
         batchesSinceIdle += batches.size();
         long timeMillis = Math.max(path.timeMillis(), timeToStampMillis());
-        Block block = Block.of(seat.epoch(), view, tipHeight + 1, tip, timeMillis, batches, acts);
+        Block block = end.childBlock(timeMillis, batches, acts, seat.index(), opening);
         boolean full = block.sizeBytes() >= BUDGET_BYTES || batches.size() == Limits.BLOCK_BATCHES;
         intervalNanos = full ? shared.settings().blockInterval().toNanos() : pace.intervalNanos();
         pace.proposed(block.height(), startedNanos, block.sizeBytes(), full || block.sizeBytes() >= room);
@@ -153,13 +151,14 @@ final class Proposer {
     }
 
     private void publish(Block block, long startedNanos) {
-        Signed<Vote> signed = shared.guard().propose(block);
-        seat.broadcast(new Proposal(block.header(), signed.seat(), signed.signature(), first ? opening : null));
-        tip = block.hash();
-        tipHeight = block.height();
+        Signed<Vote> signed = shared.guard().propose(block.header());
+        seat.broadcast(new Proposal(block.header(), signed.signature()));
+        end = ChainEnd.at(block.header());
         first = false;
         proposedNanos = startedNanos;
-        voter.follow(shared.tree().add(block), opening, proposedNanos);
+        Link link = shared.tree().add(block);
+        link.signature = signed.signature();
+        voter.follow(link, proposedNanos);
         schedule();
     }
 }

@@ -2,7 +2,6 @@ package meridian.replica.consensus;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Certificate;
@@ -31,7 +30,8 @@ final class Voter {
     private final NavigableMap<Rank, Tally<Vote>> finalizations = new TreeMap<>();
     private @Nullable Certificate<Vote> finalization;
     private @Nullable Link latest;
-    private @Nullable Nullification leadersOpening;
+    /// The newest notarization of the view, while headers are missing between it and this node's chain.
+    private @Nullable Certificate<Vote> unjoined;
 
     Voter(Shared shared, LeaderWatch watch, Finalizer finalizer) {
         this.shared = shared;
@@ -44,7 +44,7 @@ final class Voter {
 
     void enteredView() {
         latest = null;
-        leadersOpening = null;
+        unjoined = null;
         notarizations.clear();
         // The last view's FINALIZE votes still count: they release what was in flight when its leader failed.
         finalizations.headMap(new Rank(guard.view() - 1, 0)).clear();
@@ -54,19 +54,12 @@ final class Voter {
         return finalizer.height();
     }
 
-    /// Whether a proposal is worth checking: of this view, newer than the last, and not absurdly far ahead.
-    boolean wants(BlockHeader header) {
-        return header.view() == guard.view()
-                && (latest == null || header.height() > latest.height())
-                && header.height() <= horizon();
-    }
-
-    /// Takes the leader's newest block, whose signature is checked and vouches for its ancestors too.
-    void follow(Link proposed, @Nullable Nullification opening, long arrivedNanos) {
-        latest = proposed;
-        if (opening != null) leadersOpening = opening;
-        shared.acts().remove(proposed.header.acts());
-        watch.proposed(proposed, arrivedNanos);
+    /// Takes a block that its proposer has signed.
+    void follow(Link proposed, long arrivedNanos) {
+        if (latest == null || proposed.height() > latest.height()) {
+            latest = proposed;
+            watch.proposed(proposed, arrivedNanos);
+        }
         advance();
     }
 
@@ -76,23 +69,28 @@ final class Voter {
     }
 
     private void vote() {
-        if (latest == null || guard.hasNullified()) return;
-        Path path = shared.tree().pathTo(latest.hash, latest.height());
-        watch.votingOn(path);
+        if (guard.hasNullified()) return;
+        if (unjoined != null) lock(unjoined);
+        if (latest == null) return;
+        Path path = shared.tree().pathToProposed(latest);
         long parentTimeMillis = path.root().timeMillis();
         long uncertifiedBytes = shared.tree().uncertifiedBytes(path.root().block());
         for (Link link : path.links()) {
             if (link.height() > shared.tree().certifiedHeight()) uncertifiedBytes += link.sizeBytes();
-            boolean needed = !link.kept && new Rank(link.header.view(), link.height()).isAbove(guard.lockRank());
+            boolean needed = !link.kept && link.signature != null;
             boolean fits = link.sizeBytes() == 0 || uncertifiedBytes <= MAX_UNCERTIFIED_BYTES;
-            if (needed
-                    && fits
-                    && isTimely(link, parentTimeMillis)
-                    && guard.notarize(link.whole(), leadersOpening, this::cast)) {
+            if (needed && fits && isTimely(link, parentTimeMillis) && guard.notarize(link.whole(), this::cast)) {
                 link.kept = true;
             }
             parentTimeMillis = link.header.timeMillis();
         }
+    }
+
+    private void lock(Certificate<Vote> notarization) {
+        Vote vote = notarization.statement();
+        boolean settled = !isNews(vote) || guard.finalizeVote(notarization, shared.tree()::header, this::cast);
+        unjoined = settled ? null : notarization;
+        if (!settled) shared.tree().pathTo(vote.block(), vote.height());
     }
 
     private boolean isTimely(Link link, long parentTimeMillis) {
@@ -115,9 +113,19 @@ final class Voter {
 
     private @Nullable Tally<Vote> tallyFor(Vote vote) {
         boolean inReach = vote.height() > finalizer.height() && vote.height() <= horizon();
-        if (!inReach || vote.view() > guard.view() || vote.view() < guard.view() - 1 || !isNews(vote)) return null;
+        if (!inReach
+                || vote.view() > guard.view()
+                || vote.view() < guard.view() - 1
+                || !isNews(vote)
+                || isBelowUnjoined(vote)) return null;
         var tallies = vote.kind() == Vote.Kind.NOTARIZE ? notarizations : finalizations;
         return tallies.computeIfAbsent(vote.rank(), _ -> new Tally<>(seat.domain(), seat.committee()));
+    }
+
+    private boolean isBelowUnjoined(Vote vote) {
+        return vote.kind() == Vote.Kind.NOTARIZE
+                && unjoined != null
+                && vote.height() <= unjoined.statement().height();
     }
 
     /// Whether a certificate on this vote would tell this node anything.
@@ -129,11 +137,11 @@ final class Voter {
         };
     }
 
-    /// Acts on a valid notarization or finalization. The first may move the guard to a later view.
+    /// Acts on a valid finalization, or a notarization of the current view.
     void certified(Certificate<Vote> certificate) {
         Vote vote = certificate.statement();
         if (vote.kind() == Vote.Kind.NOTARIZE) {
-            guard.finalizeVote(certificate, this::cast);
+            lock(certificate);
             notarizations.headMap(vote.rank(), true).clear();
             watch.notarized(vote);
             advance();

@@ -6,6 +6,7 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
@@ -46,7 +47,14 @@ public final class MembershipState implements Writable {
         records.rules().requireKnownAt(block.height());
         MembershipState state = this;
         for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block);
-        return state;
+        return block.followsVersionOne() ? state.withEpochEndedBy(block) : state;
+    }
+
+    private MembershipState withEpochEndedBy(BlockHeader block) {
+        Committee committee = roster.committee();
+        if (committee.epoch() > block.epoch()) return this;
+        Committee next = committee.renewed(block.descent().proposer(), block.height() + 1);
+        return new MembershipState(domain, roster.with(List.of(), next), records);
     }
 
     /// Why a block at that moment would refuse the act, or nothing if it would take effect.
@@ -61,6 +69,10 @@ public final class MembershipState implements Writable {
 
     LostSeats lostSeats(Moment now) {
         return new LostSeats(enactments(), roster.parameters(), now);
+    }
+
+    public SigningDomain domain() {
+        return domain;
     }
 
     public Roster roster() {

@@ -7,7 +7,7 @@ import java.util.Map;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.wire.Bytes;
 
-/// Acts that execution would accept and that no block of this view carries yet. Their senders repeat them, so
+/// Acts that execution would accept and that no executed block carries yet. Their senders repeat them, so
 /// forgetting one costs only time.
 public final class ActPool {
     private static final int MAX_ACTS = 64;

@@ -2,7 +2,6 @@ package meridian.replica.pool;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -15,14 +14,13 @@ public record Heads(List<ChainHead> byBank) {
     }
 
     /// What execution will make of the heads, unless an act changes a key first.
-    public Heads after(Block block, Predicate<Batch> keyInForce, Consumer<Batch> skipped) {
+    public Heads after(Block block, Predicate<Batch> keyInForce) {
         if (block.batches().isEmpty()) return this;
         var next = new ArrayList<>(byBank);
         for (Batch batch : block.batches()) {
             boolean mayPay = batch.bank() < next.size() && keyInForce.test(batch);
             ChainHead head = mayPay ? next.get(batch.bank()).after(batch) : null;
-            if (head == null) skipped.accept(batch);
-            else next.set(batch.bank(), head);
+            if (head != null) next.set(batch.bank(), head);
         }
         return new Heads(next);
     }

@@ -2,13 +2,14 @@ package meridian.replica.seat;
 
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 
 /// What ordering needs from the pipeline beneath it. Any thread may call it.
 public interface Execution {
-    /// The next block of the chain, which the journal holds.
+    /// The next block of the chain, which is on its way to the journal.
     void finalized(Block block);
 
     /// A valid certificate, perhaps of a height that is still to be fetched.
@@ -19,6 +20,9 @@ public interface Execution {
 
     /// This node's last COMMIT, if its state has got past that height without executing it in this life.
     void signedEarlier(Commit commit);
+
+    /// A proof whose signatures hold.
+    void accuse(Misbehaviour proof);
 
     /// Whether execution would now enact it. This checks signatures, so it takes a while.
     boolean wouldAccept(Bytes act);

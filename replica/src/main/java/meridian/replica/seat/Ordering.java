@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -29,6 +30,7 @@ import meridian.replica.consensus.OrderingSettings;
 import meridian.replica.consensus.Patience;
 import meridian.replica.consensus.PeerHealth;
 import meridian.replica.consensus.Seat;
+import meridian.replica.consensus.Waste;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
@@ -101,7 +103,8 @@ public final class Ordering implements Part {
                 new Patience(settings),
                 journal::syncNanos,
                 cheats::contains,
-                execution::finalized);
+                execution::finalized,
+                execution::accuse);
     }
 
     @Override
@@ -143,7 +146,7 @@ public final class Ordering implements Part {
         });
     }
 
-    public void executed(Standing next, Supplier<List<BatchProof>> results) {
+    public void executed(Standing next, BlockHeader block, Waste waste, Supplier<List<BatchProof>> results) {
         Commit commit = next.commit();
         loop.post(() -> {
             SigningGuard guard = fence.guard();
@@ -151,7 +154,9 @@ public final class Ordering implements Part {
                 platform.stop("height " + commit.height() + " differs from the result that this node signed before");
                 return;
             }
-            if (term != null) term.executed(next, results);
+            if (guard != null) guard.follow(block);
+            around.acts().remove(block.acts());
+            if (term != null) term.executed(next, block, waste, results);
             follow(next);
         });
     }

@@ -3,6 +3,7 @@ package meridian.replica.seat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
@@ -14,6 +15,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Seat;
+import meridian.replica.consensus.Waste;
 import meridian.replica.signing.SigningGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -78,10 +80,10 @@ final class Term {
         if (message instanceof Heartbeat heartbeat) certifier.remind(member, heartbeat);
     }
 
-    void executed(Standing standing, Supplier<List<BatchProof>> results) {
+    void executed(Standing standing, BlockHeader block, Waste waste, Supplier<List<BatchProof>> results) {
         Commit commit = standing.commit();
         if (commit.epoch() != seat.epoch()) return;
-        consensus.executed(standing.asRoot());
+        consensus.executed(standing.asRoot(), block, waste);
         if (consensus.hasDecided(commit.block())) certifier.sign(commit, signed -> feed.push(signed, results));
     }
 

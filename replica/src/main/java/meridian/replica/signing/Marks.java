@@ -1,10 +1,13 @@
 package meridian.replica.signing;
 
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Statement;
+import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -13,57 +16,84 @@ import org.jspecify.annotations.Nullable;
 
 /// All that a voting key must remember. Statements only ever move forwards, so high-water marks are enough.
 ///
-/// @param led whether this key has begun to propose in the view
-/// @param notarized its last NOTARIZE in the view
+/// @param epoch and `view` say where the key votes
+/// @param inView what it has signed there
 /// @param lock the highest notarization that it has finalized in the epoch
-/// @param opening the nullification that brought it into the view, kept to bring others there
+/// @param tip its tip in the epoch
 /// @param decided accounts for its COMMITs in the epoch, which follow from the blocks
 /// @param committed its last COMMIT as of the last sync, kept to notice an execution that no longer agrees
 record Marks(
         long epoch,
         long view,
-        boolean led,
-        @Nullable Vote notarized,
-        boolean nullified,
+        InView inView,
         @Nullable Certificate<Vote> lock,
-        @Nullable Nullification opening,
+        @Nullable Tip tip,
         @Nullable Decision decided,
         @Nullable Commit committed)
         implements Writable {
-
     /// A key that has signed nothing. No view is numbered zero.
-    static final Marks NONE = new Marks(0, 0, false, null, false, null, null, null, null);
+    static final Marks NONE = new Marks(0, 0, InView.openedBy(null), null, null, null, null);
+
+    /// The marks that end with the view.
+    ///
+    /// @param opening the nullification that brought the key into the view, kept to bring others there
+    /// @param led whether it has claimed the right to propose
+    /// @param notarizedHeight that of its last NOTARIZE, or zero
+    /// @param chain the highest block of the one chain that it backs
+    record InView(
+            @Nullable Nullification opening,
+            boolean led,
+            long notarizedHeight,
+            @Nullable ChainEnd chain,
+            boolean nullified) {
+        static InView openedBy(@Nullable Nullification opening) {
+            return new InView(opening, false, 0, null, false);
+        }
+    }
 
     Marks inEpoch(long next) {
-        return new Marks(next, 1, false, null, false, null, null, null, committed);
+        return new Marks(next, 1, InView.openedBy(null), null, null, null, committed);
     }
 
     Marks inView(long next, @Nullable Nullification cause) {
-        return new Marks(epoch, next, false, null, false, lock, cause, decided, committed);
+        return new Marks(epoch, next, InView.openedBy(cause), lock, tip, decided, committed);
     }
 
     Marks leading() {
-        return new Marks(epoch, view, true, notarized, nullified, lock, opening, decided, committed);
+        return with(new InView(inView.opening, true, inView.notarizedHeight, inView.chain, inView.nullified));
     }
 
-    Marks notarizing(Vote vote) {
-        return new Marks(epoch, view, led, vote, nullified, lock, opening, decided, committed);
+    Marks backing(ChainEnd chain) {
+        return with(new InView(inView.opening, inView.led, inView.notarizedHeight, chain, inView.nullified));
+    }
+
+    Marks notarizing(BlockHeader block) {
+        var next = new InView(inView.opening, inView.led, block.height(), ChainEnd.at(block), inView.nullified);
+        boolean isTip = lock != null
+                && lock.statement().view() == view
+                && block.height() - lock.statement().height() <= Tip.MAX_ABOVE_LOCK;
+        return new Marks(
+                epoch, view, next, lock, isTip ? new Tip(block.rank(), block.hash()) : tip, decided, committed);
     }
 
     Marks locking(Certificate<Vote> notarization) {
-        return new Marks(epoch, view, led, notarized, nullified, notarization, opening, decided, committed);
+        return new Marks(epoch, view, inView, notarization, tip, decided, committed);
     }
 
     Marks nullifying() {
-        return new Marks(epoch, view, led, notarized, true, lock, opening, decided, committed);
+        return with(new InView(inView.opening, inView.led, inView.notarizedHeight, inView.chain, true));
     }
 
     Marks deciding(Decision decision) {
-        return new Marks(epoch, view, led, notarized, nullified, lock, opening, decision, committed);
+        return new Marks(epoch, view, inView, lock, tip, decision, committed);
     }
 
     Marks committing(Commit commit) {
-        return new Marks(epoch, view, led, notarized, nullified, lock, opening, decided, commit);
+        return new Marks(epoch, view, inView, lock, tip, decided, commit);
+    }
+
+    private Marks with(InView next) {
+        return new Marks(epoch, view, next, lock, tip, decided, committed);
     }
 
     /// Whether a key with these marks cannot have signed the statement yet. If it has, the marks are from an old disk.
@@ -73,7 +103,7 @@ record Marks(
                 commit.epoch() != epoch
                         ? commit.epoch() > epoch
                         : decided == null || commit.height() > decided.height();
-            case Nullify nullify -> isLater(nullify.epoch(), nullify.view(), !nullified);
+            case Nullify nullify -> isLater(nullify.epoch(), nullify.view(), !inView.nullified);
             case Vote vote -> isLater(vote.epoch(), vote.view(), isLaterInView(vote));
         };
     }
@@ -85,8 +115,8 @@ record Marks(
 
     private boolean isLaterInView(Vote vote) {
         return switch (vote.kind()) {
-            case PROPOSE -> !led;
-            case NOTARIZE -> notarized == null || vote.height() > notarized.height();
+            case PROPOSE -> !inView.led;
+            case NOTARIZE -> vote.height() > inView.notarizedHeight;
             case FINALIZE ->
                 lock == null || vote.rank().isAbove(lock.statement().rank());
         };
@@ -96,18 +126,32 @@ record Marks(
         return new Marks(
                 in.u64(),
                 in.u64(),
-                in.bool(),
-                in.optional(Vote::read),
-                in.bool(),
+                new InView(
+                        in.optional(Nullification::read), in.bool(), in.u64(), in.optional(ChainEnd::read), in.bool()),
                 in.optional(Certificate::readVote),
-                in.optional(Nullification::read),
+                in.optional(Tip::read),
                 in.optional(Decision::read),
                 in.optional(Commit::read));
     }
 
+    /// Version 1 names no chain, so the key can only leave the view that it was in. Its lock and its decision carry
+    /// over.
+    static Marks readVersionOne(Reader in) {
+        long epoch = in.u64();
+        long view = in.u64();
+        boolean led = in.bool();
+        Vote notarized = in.optional(Vote::read);
+        boolean nullified = in.bool() || view > 0;
+        Certificate<Vote> lock = in.optional(Certificate::readVote);
+        var inView = new InView(
+                in.optional(Nullification::read), led, notarized == null ? 0 : notarized.height(), null, nullified);
+        return new Marks(epoch, view, inView, lock, null, in.optional(Decision::read), in.optional(Commit::read));
+    }
+
     @Override
     public void write(Writer out) {
-        out.u64(epoch).u64(view).bool(led).optional(notarized).bool(nullified);
-        out.optional(lock).optional(opening).optional(decided).optional(committed);
+        out.u64(epoch).u64(view).optional(inView.opening).bool(inView.led).u64(inView.notarizedHeight);
+        out.optional(inView.chain).bool(inView.nullified);
+        out.optional(lock).optional(tip).optional(decided).optional(committed);
     }
 }

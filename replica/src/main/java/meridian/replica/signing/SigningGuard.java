@@ -1,7 +1,11 @@
 package meridian.replica.signing;
 
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -23,18 +27,21 @@ import org.jspecify.annotations.Nullable;
 /// Sole holder of the voting key, and the one place where the voting rules are enforced. Confined to the ordering
 /// loop. The caller has checked every certificate that it passes in. A signature is made only after the marks that
 /// account for it are durable, and a vote is then handed to the caller's consumer on the journal's loop.
+///
+/// The rules are numbered as in `docs/protocol.md`.
 public final class SigningGuard {
     private final SigningDomain domain;
     private final Journal journal;
     private final Signer signer;
     private Marks marks;
     private int seat = Committee.NO_SEAT;
-    private Rank base = new Rank(0, 0);
+    private @Nullable Committee committee;
+
     private Hash baseBlock = Hash.ZERO;
     /// Zero unless this very process leads the view. It is lost in a restart, so the view cannot be led again.
     private long ledView;
 
-    private long proposedHeight;
+    private @Nullable ChainEnd proposed;
 
     public SigningGuard(SigningDomain domain, Journal journal, Journal.Opened record) {
         this.domain = domain;
@@ -48,13 +55,13 @@ public final class SigningGuard {
         if (!committee.member(ownSeat).votingKey().equals(key()) || committee.epoch() < marks.epoch()) return false;
         if (committee.epoch() > marks.epoch() || marks.view() == 0) marks = marks.inEpoch(committee.epoch());
         seat = ownSeat;
-        base = Rank.base(committee);
+        this.committee = committee;
         baseBlock = blockBefore;
         ledView = 0;
         return true;
     }
 
-    /// Moves to the view after a nullified one, and never back.
+    /// Rule 5: moves to the view after a nullified one, and never back.
     public void open(Nullification nullification) {
         if (nullification.epoch() == marks.epoch() && nullification.view() >= marks.view()) {
             marks = marks.inView(nullification.view() + 1, nullification);
@@ -63,74 +70,89 @@ public final class SigningGuard {
 
     /// Claims the right to propose in this view, once ever. Proposals then need no sync of their own.
     public boolean lead(Runnable whenDurable) {
-        if (marks.led() || marks.nullified()) return false;
+        if (marks.inView().led() || hasNullified()) return false;
         marks = marks.leading();
         ledView = marks.view();
-        proposedHeight = 0;
+        proposed = null;
         journal.afterSync(marks, whenDurable);
         return true;
     }
 
-    /// PROPOSE, once for each height. Call it only after [#lead] has reported back.
-    public Signed<Vote> propose(Block block) {
-        var vote = Vote.on(Vote.Kind.PROPOSE, block);
-        if (!isCurrent(vote) || ledView != vote.view() || vote.height() <= proposedHeight) {
+    /// Rule 1: PROPOSE, each block on top of the last. Call it only after [#lead] has reported back.
+    public Signed<Vote> propose(BlockHeader block) {
+        Vote vote = block.vote(Vote.Kind.PROPOSE);
+        ChainEnd end = proposed != null ? proposed : startOfView(opening());
+        if (!isCurrent(vote)
+                || ledView != vote.view()
+                || end == null
+                || end.proposer() != seat
+                || !end.isContinuedBy(block)) {
             throw new IllegalStateException("not allowed to propose " + block);
         }
-        proposedHeight = vote.height();
+        proposed = ChainEnd.at(block);
         return sign(vote, seat);
     }
 
-    /// NOTARIZE, for one chain in each view.
-    ///
-    /// @param opening a nullification of the view before, which says where that chain may start
-    public boolean notarize(Block block, @Nullable Nullification opening, Consumer<Signed<Vote>> send) {
-        var vote = Vote.on(Vote.Kind.NOTARIZE, block);
-        if (!isCurrent(vote) || !continuesChain(block, opening)) return false;
-        marks = marks.notarizing(vote);
+    /// Rule 2: NOTARIZE, for the next block of the one chain that this key backs in the view. The caller has checked
+    /// the
+    /// block's PROPOSE, and its opening if it has one.
+    public boolean notarize(Block block, Consumer<Signed<Vote>> send) {
+        BlockHeader header = block.header();
+        if (header.version() == 1) return false;
+        Vote vote = header.vote(Vote.Kind.NOTARIZE);
+        ChainEnd end = chain() != null ? chain() : startOfView(header.descent().opening());
+        if (!isCurrent(vote) || end == null || !end.isContinuedBy(header)) return false;
+        marks = marks.notarizing(header);
         journal.append(block);
         signWhenDurable(vote, send);
         return true;
     }
 
-    private boolean continuesChain(Block block, @Nullable Nullification opening) {
-        Hash parent = block.header().parent();
-        Vote last = marks.notarized();
-        Certificate<Vote> lock = marks.lock();
-        if (last != null && block.height() <= last.height()) return false;
-        if (last != null && parent.equals(last.block())) return true;
-        if (lock != null
-                && lock.statement().view() == marks.view()
-                && parent.equals(lock.statement().block())) {
-            return true;
-        }
-        return last == null && parent.equals(startOfView(opening));
+    /// Where the current view must start, or null if `opening` does not say.
+    public @Nullable ChainEnd startOfView(@Nullable Nullification opening) {
+        if (marks.view() == 1) return ChainEnd.ofEpoch(committee(), baseBlock);
+        boolean opensIt = opening != null && opening.epoch() == marks.epoch() && opening.view() == marks.view() - 1;
+        return opening != null && opensIt ? ChainEnd.opened(opening, committee(), baseBlock) : null;
     }
 
-    /// The block that the current view must start from, or null if `opening` does not say.
-    public @Nullable Hash startOfView(@Nullable Nullification opening) {
-        if (marks.view() == 1) return baseBlock;
-        if (opening == null || opening.epoch() != marks.epoch() || opening.view() != marks.view() - 1) return null;
-        Certificate<Vote> highest = opening.notarization();
-        return highest == null ? baseBlock : highest.statement().block();
+    /// Rule 5: moves to the view of a notarization, and never back.
+    public void reach(Certificate<Vote> notarization) {
+        Vote vote = notarization.statement();
+        if (vote.epoch() == marks.epoch() && vote.view() > marks.view()) marks = marks.inView(vote.view(), null);
     }
 
-    /// FINALIZE, which makes the notarization this key's lock. One from a later view moves the key there first.
-    public void finalizeVote(Certificate<Vote> notarization, Consumer<Signed<Vote>> send) {
+    /// Rule 3: FINALIZE, which makes the notarization this key's lock.
+    ///
+    /// @param headers by hash. They must join the notarized block to the chain that this key backs
+    public boolean finalizeVote(
+            Certificate<Vote> notarization,
+            Function<Hash, @Nullable BlockHeader> headers,
+            Consumer<Signed<Vote>> send) {
         Vote notarized = notarization.statement();
-        if (notarized.kind() != Vote.Kind.NOTARIZE || notarized.epoch() != marks.epoch()) return;
-        if (notarized.view() > marks.view()) marks = marks.inView(notarized.view(), null);
-        if (!isCurrent(notarized) || !notarized.rank().isAbove(lockRank())) return;
-        marks = marks.locking(notarization);
+        if (notarized.kind() != Vote.Kind.NOTARIZE || notarized.version() == 1) return false;
+        if (!isCurrent(notarized) || !notarized.rank().isAbove(lockRank())) return false;
+        ChainEnd joined = OneChain.join(chain(), notarized, headers);
+        if (joined == null) return false;
+        marks = marks.backing(joined).locking(notarization);
         signWhenDurable(notarized.as(Vote.Kind.FINALIZE), send);
+        return true;
     }
 
-    /// NULLIFY. The lock cannot move afterwards in this view, so asking again gives the same statement.
+    /// Carries the chain that this key backs over a final block, so that it can vote again once it has caught up.
+    public void follow(BlockHeader finalBlock) {
+        ChainEnd end = chain();
+        boolean inView =
+                finalBlock.version() > 1 && finalBlock.epoch() == marks.epoch() && finalBlock.view() == marks.view();
+        if (inView && (end == null || end.isContinuedBy(finalBlock))) marks = marks.backing(ChainEnd.at(finalBlock));
+    }
+
+    /// Rule 4: NULLIFY. The lock cannot move afterwards in this view, so asking again gives the same statement.
     public void nullify(Consumer<Nullified> send) {
         marks = marks.nullifying();
         Certificate<Vote> lock = marks.lock();
         signWhenDurable(
-                new Nullify(marks.epoch(), marks.view(), lockRank()), vote -> send.accept(new Nullified(vote, lock)));
+                new Nullify(marks.epoch(), marks.view(), lockRank(), marks.tip()),
+                vote -> send.accept(new Nullified(vote, lock)));
     }
 
     /// Has a finalized block made durable before any later signature.
@@ -150,7 +172,7 @@ public final class SigningGuard {
         journal.afterSync(marks, whenDurable);
     }
 
-    /// COMMIT, for a block whose decision is durable, and never past the end of the epoch.
+    /// Rule 7: COMMIT, for a block whose decision is durable, and never past the end of the epoch.
     public @Nullable Signed<Commit> commit(Commit commit) {
         if (commit.epoch() != marks.epoch() || journal.durable().lack(commit) || contradicts(commit)) return null;
         Commit last = marks.committed();
@@ -210,11 +232,11 @@ public final class SigningGuard {
     }
 
     public boolean hasNullified() {
-        return marks.nullified();
+        return marks.inView().nullified();
     }
 
     public @Nullable Nullification opening() {
-        return marks.opening();
+        return marks.inView().opening();
     }
 
     public @Nullable Certificate<Vote> lock() {
@@ -223,11 +245,20 @@ public final class SigningGuard {
 
     public Rank lockRank() {
         Certificate<Vote> lock = marks.lock();
-        return lock == null ? base : lock.statement().rank();
+        return lock == null ? Rank.base(committee()) : lock.statement().rank();
+    }
+
+    /// The highest block that this key backs in the view.
+    public @Nullable ChainEnd chain() {
+        return marks.inView().chain();
+    }
+
+    private Committee committee() {
+        return Objects.requireNonNull(committee, "the key has no seat");
     }
 
     private boolean isCurrent(Vote vote) {
-        return vote.epoch() == marks.epoch() && vote.view() == marks.view() && !marks.nullified();
+        return vote.epoch() == marks.epoch() && vote.view() == marks.view() && !hasNullified();
     }
 
     private <S extends Statement> void signWhenDurable(S statement, Consumer<Signed<S>> send) {

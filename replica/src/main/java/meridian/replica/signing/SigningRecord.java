@@ -30,7 +30,8 @@ public final class SigningRecord {
     private static final String JOURNAL = "journal";
     private static final int FIRST_SEGMENT_BYTES = 4096;
     private static final int MARKS_V1 = 1;
-    private static final int BLOCK_V1 = 2;
+    private static final int BLOCK = 2;
+    private static final int MARKS_V2 = 3;
 
     private record KeptBlock(long height, long position) {}
 
@@ -100,13 +101,14 @@ public final class SigningRecord {
 
     private void recover(long position, byte[] entry) {
         var in = new Reader(entry);
-        switch (in.u8()) {
-            case MARKS_V1 -> {
+        int kind = in.u8();
+        switch (kind) {
+            case MARKS_V1, MARKS_V2 -> {
                 if (!PublicKey.read(in).equals(signer.key())) return;
-                marks = in.whole(Marks::read);
+                marks = in.whole(kind == MARKS_V1 ? Marks::readVersionOne : Marks::read);
                 marksPosition = position;
             }
-            case BLOCK_V1 -> {
+            case BLOCK -> {
                 Block block = in.whole(Block::read);
                 recovered.add(block);
                 kept.add(new KeptBlock(block.height(), position));
@@ -131,15 +133,14 @@ public final class SigningRecord {
     }
 
     void append(Block block) {
-        byte[] entry =
-                new Writer(block.sizeBytes() + 256).u8(BLOCK_V1).put(block).toBytes();
+        byte[] entry = new Writer(block.sizeBytes() + 256).u8(BLOCK).put(block).toBytes();
         kept.add(new KeptBlock(block.height(), log.append(entry)));
     }
 
     /// Makes these marks durable, with every block appended before them.
     void sync(Marks latest) {
         marksPosition = log.append(
-                new Writer(2048).u8(MARKS_V1).put(signer.key()).put(latest).toBytes());
+                new Writer(2048).u8(MARKS_V2).put(signer.key()).put(latest).toBytes());
         log.sync();
         marks = latest;
     }

@@ -2,13 +2,16 @@ package meridian.testkit.adversary;
 
 import java.time.Duration;
 import java.util.Optional;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Message;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
+import meridian.protocol.vote.Vote;
 
 /// What an adversary can do with the node that it has taken over.
 public interface Hands {
@@ -26,7 +29,12 @@ public interface Hands {
         return sign(domain(), own, statement);
     }
 
-    /// The same, for any ledger.
+    /// Signs any header, with the key of a statement that this node really signed.
+    default Proposal propose(Signed<?> own, BlockHeader header) {
+        return new Proposal(header, sign(own, header.vote(Vote.Kind.PROPOSE)).signature());
+    }
+
+    /// Signs anything, for any ledger.
     <S extends Statement> Signed<S> sign(SigningDomain ledger, Signed<?> own, S statement);
 
     /// Also runs if the adversary has been switched off by then.

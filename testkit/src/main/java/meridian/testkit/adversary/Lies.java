@@ -16,7 +16,7 @@ final class Lies {
     }
 
     static Vote forAnotherBlock(Vote vote) {
-        return new Vote(vote.kind(), vote.epoch(), vote.view(), vote.height(), other(vote.block()));
+        return new Vote(vote.kind(), vote.epoch(), vote.view(), vote.height(), other(vote.block()), vote.lineage());
     }
 
     /// The outcomes stay as they were, so a gateway finds nothing wrong with it.

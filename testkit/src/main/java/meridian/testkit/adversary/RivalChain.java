@@ -1,9 +1,8 @@
 package meridian.testkit.adversary;
 
 import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.crypto.Hash;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /// A second, equally valid chain beside the one that this leader proposes: the same batches, a millisecond later.
@@ -16,13 +15,12 @@ final class RivalChain {
         BlockHeader real = proposal.header();
         boolean continues =
                 original != null && real.parent().equals(original.header().hash());
-        Hash parent = continues && rival != null ? rival.header().hash() : real.parent();
-        var header = new BlockHeader(
-                real.epoch(), real.view(), real.height(), parent, real.timeMillis() + 1, real.batches(), real.acts());
-        var vote = new Vote(Vote.Kind.PROPOSE, real.epoch(), real.view(), real.height(), header.hash());
+        long later = real.timeMillis() + 1;
+        BlockHeader header = continues && rival != null
+                ? ChainEnd.at(rival.header()).child(later, real.batches(), real.acts())
+                : real.with(later, real.batches(), real.acts());
         original = proposal;
-        rival = new Proposal(
-                header, proposal.seat(), hands.sign(proposal.signed(), vote).signature(), proposal.opening());
+        rival = hands.propose(proposal.signed(), header);
         return rival;
     }
 }

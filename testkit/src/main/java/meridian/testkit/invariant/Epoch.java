@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
@@ -20,6 +22,8 @@ import meridian.protocol.vote.Vote;
 /// Every valid signature of one committee that has left any process, and what they add up to. It knows more than any
 /// member does, so whatever a member could rightly sign is allowed here.
 final class Epoch {
+    private record Backer(int seat, long view, boolean proposing) {}
+
     private final Committee committee;
     private final Sightings sightings;
     private final List<Offences> records;
@@ -28,6 +32,7 @@ final class Epoch {
     private final Map<Long, Map<Integer, Rank>> locks = new HashMap<>();
     private final Map<Hash, BlockHeader> firstOfItsView = new HashMap<>();
     private final Map<Long, Hash> finalized = new HashMap<>();
+    private final Map<Backer, NavigableMap<Long, Hash>> chains = new HashMap<>();
     private long highestView = 1;
 
     Epoch(Committee committee, Sightings sightings) {
@@ -93,39 +98,39 @@ final class Epoch {
 
     private String brokenBy(Vote vote, int seat) {
         if (vote.view() > highestView) return "that view is not open";
+        String branch = brokenByBranch(vote, seat);
+        if (!branch.isEmpty()) return branch;
         int leader = (int) ((vote.view() - 1) % committee.size());
         return switch (vote.kind()) {
             case PROPOSE -> seat == leader ? "" : "it is not the leader";
             case NOTARIZE ->
-                isProposed(vote, leader)
-                        ? brokenByParent(sightings.header(vote.block()), seat)
+                signersOf(vote.as(Vote.Kind.PROPOSE)).get(leader)
+                        ? brokenByParent(sightings.header(vote.block()))
                         : "the leader did not propose it";
             case FINALIZE ->
                 signersOf(vote.as(Vote.Kind.NOTARIZE)).cardinality() >= quorum() ? "" : "the block is not notarized";
         };
     }
 
-    /// The leader's signature on a block vouches for its ancestors too.
-    private boolean isProposed(Vote vote, int leader) {
-        return signersOf(vote.as(Vote.Kind.PROPOSE)).get(leader)
-                || signers.entrySet().stream()
-                        .anyMatch(entry -> entry.getKey() instanceof Vote later
-                                && later.kind() == Vote.Kind.PROPOSE
-                                && later.view() == vote.view()
-                                && entry.getValue().get(leader)
-                                && sightings.descends(later.block(), vote.block())
-                                && sightings.header(vote.block()).view() == vote.view());
+    /// The higher of any two blocks that a member backs in a view must descend from the lower, by parent links and by
+    /// its
+    /// ancestors alike.
+    private String brokenByBranch(Vote vote, int seat) {
+        var backed = chains.computeIfAbsent(
+                new Backer(seat, vote.view(), vote.kind() == Vote.Kind.PROPOSE), _ -> new TreeMap<>());
+        var below = backed.floorEntry(vote.height());
+        var above = backed.higherEntry(vote.height());
+        backed.put(vote.height(), vote.block());
+        boolean joined = (below == null || sightings.continues(vote.block(), below.getValue()))
+                && (above == null || sightings.continues(above.getValue(), vote.block()));
+        return joined ? "" : "it has signed another branch of that view";
     }
 
-    private String brokenByParent(BlockHeader block, int seat) {
+    private String brokenByParent(BlockHeader block) {
         if (block.height() > committee.firstHeight()) {
             BlockHeader parent = sightings.header(block.parent());
             if (parent.height() != block.height() - 1 || parent.epoch() != block.epoch()) return "it skips its parent";
             if (parent.timeMillis() > block.timeMillis()) return "its time is before its parent's";
-            Vote own = recordOf(seat).notarized(block.view(), parent.height());
-            if (own != null && !own.block().equals(block.parent()) && !isNotarized(block.parent())) {
-                return "it is on another branch than its last vote";
-            }
         }
         BlockHeader first = firstOfItsView(block);
         boolean onBase = first.height() == committee.firstHeight();
@@ -156,8 +161,7 @@ final class Epoch {
     }
 
     private boolean isNotarized(Hash block) {
-        Rank rank = rankOf(block);
-        var vote = new Vote(Vote.Kind.NOTARIZE, committee.epoch(), rank.view(), rank.height(), block);
+        Vote vote = sightings.header(block).vote(Vote.Kind.NOTARIZE);
         return signersOf(vote).cardinality() >= quorum();
     }
 

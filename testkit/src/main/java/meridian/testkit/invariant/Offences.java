@@ -37,11 +37,6 @@ final class Offences {
         }
     }
 
-    @Nullable
-    Vote notarized(long view, long height) {
-        return votes.get(new Position(Vote.Kind.NOTARIZE, view, height));
-    }
-
     private void add(Vote vote) {
         Vote earlier = votes.putIfAbsent(new Position(vote.kind(), vote.view(), vote.height()), vote);
         if (earlier != null && !earlier.equals(vote)) throw offence("two blocks", earlier, vote);

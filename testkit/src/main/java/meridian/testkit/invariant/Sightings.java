@@ -7,6 +7,7 @@ import java.util.Map;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
@@ -34,11 +35,15 @@ final class Sightings {
         return header;
     }
 
-    boolean descends(Hash block, Hash ancestor) {
-        for (BlockHeader at = headers.get(block); at != null; at = headers.get(at.parent())) {
-            if (at.parent().equals(ancestor)) return true;
+    /// Whether a block is `ancestor`, or continues its chain within the view.
+    boolean continues(Hash block, Hash ancestor) {
+        for (BlockHeader at = header(block); !at.hash().equals(ancestor); ) {
+            if (at.descent().beginsView()) return false;
+            BlockHeader parent = header(at.parent());
+            if (!ChainEnd.at(parent).isContinuedBy(at)) return false;
+            at = parent;
         }
-        return false;
+        return true;
     }
 
     Block block(Hash block) {

@@ -22,9 +22,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.MisbehaviourFile;
 import meridian.protocol.evidence.Offence;
@@ -51,6 +54,7 @@ class ProofTest {
     void everyOffenceIsProvedByAFileAndTheGenesis() {
         var proofs = List.of(
                 TWO_BLOCKS,
+                twoBranches(),
                 new Misbehaviour(signed(vote(FINALIZE, 1, 5), 2), signed(new Nullify(1, 3, new Rank(1, 4)), 2), null),
                 new Misbehaviour(signed(result(5), 2), signed(falseResult(5), 2), null),
                 new Misbehaviour(signed(falseResult(5), 2), signed(result(77), 2), pathOf(5, 77)),
@@ -70,8 +74,8 @@ class ProofTest {
         List<Statement> honest = List.of(
                 vote(PROPOSE, 1, 5),
                 vote(NOTARIZE, 1, 5),
-                rivalVote(NOTARIZE, 1, 6),
-                vote(FINALIZE, 1, 6),
+                ofVersionOne(rivalVote(NOTARIZE, 1, 6)),
+                ofVersionOne(vote(FINALIZE, 1, 6)),
                 new Nullify(1, 1, new Rank(1, 6)),
                 vote(NOTARIZE, 2, 6),
                 rivalVote(FINALIZE, 2, 3),
@@ -85,6 +89,20 @@ class ProofTest {
         for (Statement one : honest) {
             for (Statement other : honest) assertNull(Offence.of(one, other), one + " and " + other);
         }
+    }
+
+    private static Vote ofVersionOne(Vote vote) {
+        return new Vote(vote.kind(), vote.epoch(), vote.view(), vote.height(), vote.block(), null);
+    }
+
+    private static Misbehaviour twoBranches() {
+        ChainEnd start = ChainEnd.ofEpoch(GENESIS.current(), Hash.ZERO);
+        BlockHeader lower = start.child(1, List.of(), List.of());
+        BlockHeader higher = ChainEnd.at(start.child(2, List.of(), List.of())).child(2, List.of(), List.of());
+        return new Misbehaviour(
+                signed(lower.vote(PROPOSE), 2),
+                signed(higher.vote(PROPOSE), 2),
+                new Fork(List.of(higher.compact()), null));
     }
 
     @Test

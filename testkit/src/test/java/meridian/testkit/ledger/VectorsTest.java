@@ -49,7 +49,7 @@ class VectorsTest {
             var json = Json.parse(bytes);
             Executable verify = switch (Json.text(json, "format")) {
                 case Receipt.FORMAT -> () -> Receipt.verify(json, genesis, Workbench.SCHEME);
-                case MisbehaviourFile.FORMAT ->
+                case MisbehaviourFile.FORMAT, MisbehaviourFile.FIRST_FORMAT ->
                     () -> MisbehaviourFile.verify(json, EpochChain.of(genesis, Workbench.SCHEME));
                 default -> () -> BalanceProof.verify(json, genesis, Workbench.SCHEME);
             };

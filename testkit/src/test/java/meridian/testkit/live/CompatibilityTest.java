@@ -149,7 +149,7 @@ class CompatibilityTest {
     }
 
     private static void assertRefusedOnceNewer(Path data, Executable start) throws IOException {
-        Files.createFile(data.resolve("format-2"));
+        Files.createFile(data.resolve("format-9"));
         assertEquals("newer_data", assertThrows(StartupException.class, start).code());
     }
 

@@ -15,8 +15,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
-import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -200,16 +200,10 @@ class CongestionTest {
         private void proposeNext(Hands hands) {
             Proposal before = requireNonNull(last);
             BlockHeader parent = before.header();
-            Block block = Block.of(
-                    1,
-                    1,
-                    parent.height() + 1,
-                    parent.hash(),
-                    parent.timeMillis() + INTERVAL.toMillis(),
-                    padding,
-                    List.of());
-            var signed = hands.sign(before.signed(), Vote.on(Vote.Kind.PROPOSE, block));
-            last = new Proposal(block.header(), signed.seat(), signed.signature(), null);
+            List<Hash> hashes = padding.stream().map(Batch::hash).toList();
+            last = hands.propose(
+                    before.signed(),
+                    ChainEnd.at(parent).child(parent.timeMillis() + INTERVAL.toMillis(), hashes, List.of()));
             tellMembers(last, hands);
             padding.forEach(batch -> tellMembers(new RelayedBatch(batch), hands));
         }

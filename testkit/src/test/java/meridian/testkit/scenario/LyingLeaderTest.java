@@ -27,7 +27,6 @@ import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
 import meridian.protocol.message.Message;
-import meridian.protocol.vote.Vote;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Censor;
 import meridian.testkit.adversary.Hands;
@@ -144,10 +143,11 @@ class LyingLeaderTest {
     }
 
     private static Proposal forge(Proposal real, long height, Hash parent, Hands hands) {
-        var header = new BlockHeader(
-                1, real.header().view(), height, parent, real.header().timeMillis(), List.of(), List.of());
-        var vote = new Vote(Vote.Kind.PROPOSE, 1, header.view(), height, header.hash());
-        return new Proposal(header, real.seat(), hands.sign(real.signed(), vote).signature(), null);
+        BlockHeader like = real.header();
+        return hands.propose(
+                real.signed(),
+                new BlockHeader(
+                        1, like.view(), height, parent, like.timeMillis(), List.of(), List.of(), like.descent()));
     }
 
     /// Proposes a block on a long chain of headers from far in the future, feeds that chain to a member for longer
@@ -181,13 +181,13 @@ class LyingLeaderTest {
                 hands.every(
                         ofMillis(20),
                         () -> hands.send(
-                                to, unsent.isEmpty() ? new WantBlock(oldest) : new FoundBlock(unsent.remove())));
+                                to, unsent.isEmpty() ? new WantBlock(oldest) : new FoundBlock(unsent.remove(), null)));
             }
         }
 
         @Override
         public boolean admits(Peer from, Message message, Hands hands) {
-            if (message instanceof FoundBlock(var header) && header.height() == FAR) shownBack.add(header);
+            if (message instanceof FoundBlock(var header, var _) && header.height() == FAR) shownBack.add(header);
             return true;
         }
     }

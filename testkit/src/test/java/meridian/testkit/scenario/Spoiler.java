@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Descent;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Nullification;
@@ -27,6 +29,7 @@ record Spoiler(UnaryOperator<List<Signed<?>>> change) {
         return switch (value) {
             case Certificate<?> certificate -> rewrite(certificate);
             case Nullification nullification -> rewrite(nullification);
+            case BlockHeader header when header.version() > 1 -> rewrite(header);
             case List<?> list -> list.stream().map(this::rewrite).toList();
             case Record record when Modifier.isPublic(record.getClass().getModifiers()) -> rebuild(record);
             case null, default -> value;
@@ -45,6 +48,22 @@ record Spoiler(UnaryOperator<List<Signed<?>>> change) {
                 .map(signed -> new Signed<>((Nullify) signed.statement(), signed.seat(), signed.signature()))
                 .toList();
         return new Nullification(votes, nullification.notarization());
+    }
+
+    private BlockHeader rewrite(BlockHeader header) {
+        Descent was = header.descent();
+        if (was.opening() == null) return header;
+        Nullification opening = rewrite(was.opening());
+        var descent = new Descent(was.proposer(), was.successor(), was.ancestors(), opening.lineage(), opening);
+        return new BlockHeader(
+                header.epoch(),
+                header.view(),
+                header.height(),
+                header.parent(),
+                header.timeMillis(),
+                header.batches(),
+                header.acts(),
+                descent);
     }
 
     private Object rebuild(Record record) {

@@ -16,7 +16,10 @@ public final class FolderLock implements AutoCloseable {
     /// The lock's file, inside the folder. It is always empty.
     public static final String FILE_NAME = "lock";
 
-    private static final String KNOWN_FORMAT = "format-1";
+    /// The empty file that marks a folder which this release has written to.
+    public static final String FORMAT = "format-2";
+
+    private static final String FIRST_FORMAT = "format-1";
 
     /// Closing any channel to a file drops the process's lock on it, so a second attempt from this JVM must be
     /// refused before it opens one.
@@ -54,15 +57,28 @@ public final class FolderLock implements AutoCloseable {
         }
     }
 
+    /// Keeps older releases out of the folder for good. Call it before writing anything that they could not read.
+    public FolderLock upgraded() {
+        try (var marker = FileChannel.open(file.resolveSibling(FORMAT), CREATE, WRITE);
+                var folder = FileChannel.open(file.getParent())) {
+            marker.force(true);
+            folder.force(true);
+            return this;
+        } catch (IOException e) {
+            close();
+            throw new StartupException("bad_data_folder", "cannot use " + file.getParent() + ": " + e);
+        }
+    }
+
     /// A release that stores anything differently first puts an empty file `format-N` into the folder, and a folder
     /// without one has format 1. An older release would otherwise take the new files for damage, and replace them.
     private static void requireKnownFormat(Path folder) throws IOException {
         try (var markers = Files.newDirectoryStream(folder, "format-*")) {
             for (Path marker : markers) {
-                if (marker.endsWith(KNOWN_FORMAT)) continue;
+                if (marker.endsWith(FIRST_FORMAT) || marker.endsWith(FORMAT)) continue;
                 throw new StartupException(
                         "newer_data",
-                        folder + " has " + marker.getFileName() + ", and this release reads only " + KNOWN_FORMAT);
+                        folder + " has " + marker.getFileName() + ", and this release reads up to " + FORMAT);
             }
         }
     }

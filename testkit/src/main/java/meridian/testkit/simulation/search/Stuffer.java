@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -15,7 +16,6 @@ import meridian.protocol.message.ClientMessage.Submit;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.Message;
-import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.testkit.adversary.Adversary;
@@ -52,12 +52,7 @@ public final class Stuffer implements Adversary {
         Hash realHash = real.header().hash();
         if (!replacements.containsKey(realHash)) replacements.put(realHash, stuff(real.header()));
         Stuffed stuffed = requireNonNull(replacements.get(realHash));
-        BlockHeader header = stuffed.header;
-        var vote = new Vote(Vote.Kind.PROPOSE, header.epoch(), header.view(), header.height(), header.hash());
-        hands.send(
-                to,
-                new Proposal(
-                        header, real.seat(), hands.sign(real.signed(), vote).signature(), real.opening()));
+        hands.send(to, hands.propose(real.signed(), stuffed.header));
         stuffed.extra.forEach(batch -> hands.send(to, new RelayedBatch(batch)));
     }
 
@@ -75,14 +70,10 @@ public final class Stuffer implements Adversary {
             carried.add(dice.nextBoolean() ? old : new Bytes(Mutations.of(old.array(), dice)));
         }
         Stuffed parent = replacements.get(real.parent());
-        var header = new BlockHeader(
-                real.epoch(),
-                real.view(),
-                real.height(),
-                parent == null ? real.parent() : parent.header.hash(),
-                real.timeMillis(),
-                dice.chance(0.2) ? listed.reversed() : listed,
-                carried);
+        List<Hash> order = dice.chance(0.2) ? listed.reversed() : listed;
+        BlockHeader header = parent == null || real.descent().beginsView()
+                ? real.with(real.timeMillis(), order, carried)
+                : ChainEnd.at(parent.header).child(real.timeMillis(), order, carried);
         return new Stuffed(header, extra);
     }
 

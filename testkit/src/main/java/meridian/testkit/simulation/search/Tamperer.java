@@ -4,14 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
@@ -20,7 +21,6 @@ import meridian.protocol.wire.MalformedException;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.machine.Dice;
-import org.jspecify.annotations.Nullable;
 
 /// Changes a share of what its replica sends, a little: a byte of any message, a field of a vote or proposal that it
 /// then signs again, or the moment, by repeating something old that it sent or heard.
@@ -100,7 +100,7 @@ public final class Tamperer implements Adversary {
         Hash block = blocks.isEmpty() || dice.nextBoolean()
                 ? vote.block()
                 : recentBlock().hash();
-        return new Vote(kind, vote.epoch(), near(vote.view()), near(vote.height()), block);
+        return new Vote(kind, vote.epoch(), near(vote.view()), near(vote.height()), block, vote.lineage());
     }
 
     /// Builds beside or on top of another recent block, its own forgeries included, or claims another view or height.
@@ -108,29 +108,35 @@ public final class Tamperer implements Adversary {
         BlockHeader was = proposal.header();
         BlockHeader other = recentBlock();
         BlockHeader header = switch (dice.nextInt(4)) {
-            case 0 -> moved(was, was.view(), other.height(), other.parent());
-            case 1, 2 -> moved(was, was.view(), other.height() + 1, other.hash());
-            default -> moved(was, near(was.view()), near(was.height()), was.parent());
+            case 0 -> moved(was, was.view(), other.height(), other.parent(), other.descent());
+            case 1, 2 -> moved(was, was.view(), other.height() + 1, other.hash(), descentAfter(other, proposal.seat()));
+            default -> moved(was, near(was.view()), near(was.height()), was.parent(), was.descent());
         };
-        return propose(header, proposal.signed(), proposal.opening(), hands);
+        return propose(header, proposal.signed(), hands);
     }
 
     /// Proposes the next block in a view that another member leads.
     private Proposal usurp(Signed<Vote> own, Hands hands) {
         BlockHeader last = blocks.getLast();
-        return propose(moved(last, last.view(), last.height() + 1, last.hash()), own, null, hands);
+        return propose(
+                moved(last, last.view(), last.height() + 1, last.hash(), descentAfter(last, own.seat())), own, hands);
     }
 
-    private BlockHeader moved(BlockHeader was, long view, long height, Hash parent) {
+    /// Now and then its ancestors leave out its parent.
+    private Descent descentAfter(BlockHeader parent, int seat) {
+        Peaks ancestors = parent.descent().ancestors().with(Descent.leaf(dice.chance(0.2) ? Hash.ZERO : parent.hash()));
+        return new Descent(seat, seat, ancestors, parent.descent().lineage(), null);
+    }
+
+    private BlockHeader moved(BlockHeader was, long view, long height, Hash parent, Descent descent) {
         List<Hash> batches = dice.nextBoolean() ? was.batches() : List.of();
         return new BlockHeader(
-                was.epoch(), view, height, parent, was.timeMillis() + dice.nextInt(2), batches, was.acts());
+                was.epoch(), view, height, parent, was.timeMillis() + dice.nextInt(2), batches, was.acts(), descent);
     }
 
-    private Proposal propose(BlockHeader header, Signed<?> own, @Nullable Nullification opening, Hands hands) {
+    private Proposal propose(BlockHeader header, Signed<?> own, Hands hands) {
         if (isSane(header)) blocks.add(header);
-        var vote = new Vote(Vote.Kind.PROPOSE, header.epoch(), header.view(), header.height(), header.hash());
-        return new Proposal(header, own.seat(), hands.sign(own, vote).signature(), opening);
+        return hands.propose(own, header);
     }
 
     private static boolean isSane(BlockHeader header) {

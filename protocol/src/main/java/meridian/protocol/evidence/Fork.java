@@ -1,0 +1,72 @@
+package meridian.protocol.evidence;
+
+import static meridian.protocol.wire.MalformedException.require;
+
+import java.util.List;
+import meridian.protocol.chain.CompactHeader;
+import meridian.protocol.chain.Descent;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Merkle;
+import meridian.protocol.vote.Statement;
+import meridian.protocol.vote.Vote;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/// Shows that a block does not descend from a lower one of its view.
+///
+/// @param headers that of the higher block, and then those of as many of its ancestors as are needed, parent by parent.
+///     Without a path, the last must stand just above the lower block and name another parent, or say that its view
+///     began above the lower block
+/// @param path with a single header: the leaf that its ancestors hold at the lower block's height, which is another
+public record Fork(List<CompactHeader> headers, Misbehaviour.@Nullable Divergence path)
+        implements Misbehaviour.Exhibit {
+    private static final int MAX_HEADERS = 64;
+
+    public Fork {
+        headers = List.copyOf(headers);
+        require(!headers.isEmpty() && headers.size() <= MAX_HEADERS, "a fork shows 1 to 64 headers");
+        require(path == null || headers.size() == 1, "a path leads to the signed header itself");
+    }
+
+    @Override
+    public @Nullable Offence offence(Statement first, Statement second) {
+        return first instanceof Vote lower
+                        && second instanceof Vote higher
+                        && Offence.mustShareAChain(lower, higher)
+                        && leadsDownFrom(higher)
+                        && leavesOut(lower)
+                ? Offence.TWO_BRANCHES
+                : null;
+    }
+
+    private boolean leadsDownFrom(Vote vote) {
+        Hash block = vote.block();
+        long height = vote.height();
+        for (CompactHeader header : headers) {
+            if (!header.hash().equals(block) || header.height() != height || header.view() != vote.view()) return false;
+            block = header.parent();
+            height--;
+        }
+        return true;
+    }
+
+    private boolean leavesOut(Vote lower) {
+        CompactHeader last = headers.getLast();
+        long distance = last.height() - lower.height();
+        if (distance <= 0) return false;
+        long index = last.ancestorCount() - distance;
+        if (path == null) return index < 0 || (distance == 1 && !last.parent().equals(lower.block()));
+        return !path.leaf().equals(Descent.leaf(lower.block()))
+                && Merkle.proves(last.ancestors(), path.leaf(), index, last.ancestorCount(), path.path());
+    }
+
+    static Fork read(Reader in) {
+        return new Fork(in.list(MAX_HEADERS, CompactHeader::read), in.optional(Misbehaviour.Divergence::read));
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.list(headers).optional(path);
+    }
+}
