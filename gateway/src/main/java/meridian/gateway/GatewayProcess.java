@@ -25,6 +25,8 @@ import meridian.gateway.api.Caller;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.SaltFile;
+import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.RosterFile;
@@ -77,8 +79,10 @@ public final class GatewayProcess implements AutoCloseable {
         }
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
         Map<Grant, Token> tokens = readTokens(settings);
+        var saltKeys = new HashMap<HostedBank, SaltKeys>();
         for (HostedBank bank : settings.banks()) {
             configs.put(bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick())));
+            saltKeys.put(bank, SaltFile.open(bank.bank(), bank.paymentKey()));
         }
         DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), known);
         var metrics = new Metrics(data);
@@ -94,7 +98,7 @@ public final class GatewayProcess implements AutoCloseable {
         }
         var byToken = new LinkedHashMap<Token, Caller>();
         opening.forEach((bank, hosted) -> {
-            Tenant tenant = admit(bank, opened(hosted), directory, metrics);
+            Tenant tenant = admit(bank, opened(hosted), directory, requireNonNull(saltKeys.get(bank)), metrics);
             for (Grant grant : bank.grants()) byToken.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
         });
         api.serve(byToken);
@@ -131,10 +135,12 @@ public final class GatewayProcess implements AutoCloseable {
         }
     }
 
-    private Tenant admit(HostedBank bank, HostedGateway hosted, DirectoryFile directory, Metrics metrics) {
+    private Tenant admit(
+            HostedBank bank, HostedGateway hosted, DirectoryFile directory, SaltKeys saltKeys, Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
         if (!bank.spare()) openings.add(hosted.opened());
-        var tenant = new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, metrics);
+        var tenant =
+                new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
         tenants.put(bank.bank(), tenant);
         return tenant;
     }

@@ -12,6 +12,7 @@ import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.banking.Sending.Request;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -43,7 +44,9 @@ public final class AccountCommand extends CommandGroup {
             if (file == null)
                 return written.stream().map(spellings::accountText).toList();
             var listed = new ArrayList<String>();
-            CsvInput.read(file, List.of("account"), row -> listed.add(row.get("account", spellings::accountText)));
+            CsvInput.read(
+                    file, Columns.needing("account"), row -> listed.add(row.get("account", spellings::accountText)));
+            if (listed.isEmpty()) throw new CommandFailure(file + " lists no accounts");
             return listed;
         }
     }

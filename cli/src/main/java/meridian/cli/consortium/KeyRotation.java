@@ -12,6 +12,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.gateway.access.Scope;
+import meridian.gateway.iso.SaltFile;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.crypto.PublicKey;
@@ -37,6 +38,7 @@ final class KeyRotation {
     void rotate(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
         boolean isGovernance = kind == Change.KeyKind.GOVERNANCE;
         if (keepsOld && isGovernance) throw new CommandFailure("a bank has one governance key, so none can be kept");
+        if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
         Signer fresh = key.next();
         if (!inForce(kind).contains(fresh.key())) {

@@ -3,21 +3,21 @@ package meridian.cli.layout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Currency;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.genesis.OpeningState;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.transport.process.DurableFiles;
 
 /// A new ledger's banks, currency and opening balances.
 public record Opening(Spellings spellings, OpeningBalances balances) {
-    private static final List<String> COLUMNS = List.of("account", "balance");
     private static final String NUMBERED_BALANCE = "100000";
     private static final long MAX_NUMBERED_ACCOUNTS = 1_000_000_000;
 
@@ -35,8 +35,9 @@ public record Opening(Spellings spellings, OpeningBalances balances) {
     public static Opening read(Path file, Spellings spellings) throws IOException {
         var builder = new OpeningBalances.Builder();
         var supply = new AtomicLong();
+        var isEmpty = new AtomicBoolean(true);
         var progress = new Progress();
-        CsvInput.read(file, COLUMNS, row -> {
+        CsvInput.read(file, columns(spellings), row -> {
             AccountId account = row.get("account", spellings::account);
             long balance = row.get("balance", spellings::balance);
             if (!spellings.isOurCurrency(row.text("currency"))) throw row.failure("not in " + spellings.currency());
@@ -44,8 +45,10 @@ public record Opening(Spellings spellings, OpeningBalances balances) {
                 throw row.failure("the balances add up to more than " + spellings.format(Long.MAX_VALUE));
             }
             builder.add(account, balance);
+            isEmpty.setPlain(false);
             progress.report(() -> "Reading row " + row.number() + " of " + file);
         });
+        if (isEmpty.get()) throw new MalformedException(file + " lists no accounts");
         try {
             return new Opening(spellings, builder.build());
         } catch (OpeningBalances.RepeatedAccountException e) {
@@ -54,10 +57,14 @@ public record Opening(Spellings spellings, OpeningBalances balances) {
         }
     }
 
+    private static Columns columns(Spellings spellings) {
+        return Columns.needing("account", "balance").allowing("currency").summing("balance", spellings::balance, false);
+    }
+
     /// A second pass names the row, which spares the first from remembering one for every account.
     private static void failAtRepeat(Path file, Spellings spellings, AccountId repeated) throws IOException {
         var isSeen = new AtomicBoolean();
-        CsvInput.read(file, COLUMNS, row -> {
+        CsvInput.read(file, columns(spellings), row -> {
             if (row.get("account", spellings::account).equals(repeated) && isSeen.getAndSet(true)) {
                 throw row.failure("the account " + row.text("account") + " is listed twice");
             }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.BankTokens;
@@ -72,17 +73,27 @@ public final class BankGateway {
     ///
     /// @throws ClusterHttp.Unanswered if the gateway is down, in which case they may still apply
     public List<Answer> send(Body body, @Nullable Turn turn, Duration wait) throws InterruptedException {
+        return send(body, turn, wait, _ -> {});
+    }
+
+    /// The same, for a caller that needs more of the outcomes' JSON than the answers.
+    List<Answer> send(Body body, @Nullable Turn turn, Duration wait, Consumer<byte[]> outcomes)
+            throws InterruptedException {
         String query = "?timeout_ms=" + wait.toMillis();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
         HttpRequest.Builder request = ClusterHttp.request(
                         BankTokens.forScope(cluster, gateway, body.scope), body.path + query, wait.plus(SLACK))
                 .POST(BodyPublishers.ofByteArray(body.json));
         var answers = new ArrayList<Answer>(body.count);
-        try (JsonParser json = JSON.createParser(http.exchange(gateway, request))) {
+        byte[] response = http.exchange(gateway, request);
+        try (JsonParser json = JSON.createParser(response)) {
             OutcomeJson.read(json, answers::add);
         }
-        if (answers.size() == body.count) return answers;
-        throw new CommandFailure(gateway + " answered " + answers.size() + " of " + body.count + " transfers");
+        if (answers.size() != body.count) {
+            throw new CommandFailure(gateway + " answered " + answers.size() + " of " + body.count + " transfers");
+        }
+        outcomes.accept(response);
+        return answers;
     }
 
     /// The file that `verify` checks.

@@ -11,9 +11,10 @@ public record Order(
         String to,
         String amount,
         @Nullable Long deadlineMs,
-        @Nullable String reference) {
+        @Nullable String reference,
+        boolean linked) {
     public Order(UUID id, String from, String to, String amount) {
-        this(id, from, to, amount, null, null);
+        this(id, from, to, amount, null, null, false);
     }
 
     void writeTo(JsonGenerator json) {
@@ -24,6 +25,7 @@ public record Order(
         json.writeStringProperty("amount", amount);
         if (deadlineMs != null) json.writeNumberProperty("deadline_ms", deadlineMs);
         if (reference != null) json.writeStringProperty("reference", reference);
+        if (linked) json.writeBooleanProperty("linked", true);
         json.writeEndObject();
     }
 }

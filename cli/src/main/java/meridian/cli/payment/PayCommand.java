@@ -72,7 +72,8 @@ public final class PayCommand implements Subcommand {
                 spellings.accountText(to),
                 spellings.format(Amount.parse(amount, spellings.decimals())),
                 deadline == null ? null : deadline.toEpochMilli(),
-                reference == null ? null : new Reference(reference).hex());
+                reference == null ? null : new Reference(reference).hex(),
+                false);
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         try (var http = new ClusterHttp(cluster)) {
             var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()));

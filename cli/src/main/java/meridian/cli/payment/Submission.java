@@ -39,7 +39,7 @@ final class Submission {
 
     private static final Answer UNANSWERED = Answer.uncertified(Status.PENDING, "gateway_unreachable");
 
-    private final Transfers transfers;
+    private final PaymentFile transfers;
     private final Duration patience;
     private final ObjIntConsumer<Answer> finished;
     private final AtomicLong answered = new AtomicLong();
@@ -51,7 +51,7 @@ final class Submission {
 
     /// @param patience a bank's transfers are given up once this has passed without progress
     /// @param finished gets every row with its last answer, in the file's order and on the caller's thread
-    Submission(Transfers transfers, Duration patience, ObjIntConsumer<Answer> finished) {
+    Submission(PaymentFile transfers, Duration patience, ObjIntConsumer<Answer> finished) {
         this.transfers = transfers;
         this.patience = patience;
         this.finished = finished;
@@ -96,18 +96,26 @@ final class Submission {
 
     private Answer latestAnswer(int row) {
         String whyInvalid = transfers.whyInvalid(row);
-        if (whyInvalid != null) return Answer.uncertified(Status.INVALID, whyInvalid);
+        if (whyInvalid != null && transfers.bankToAsk(row) == null)
+            return Answer.uncertified(Status.INVALID, whyInvalid);
         return Objects.requireNonNullElse(answers.get(row), NOT_SENT);
     }
 
     private Map<String, IntStream.Builder> rowsByBank() {
         var byBank = new LinkedHashMap<String, IntStream.Builder>();
         for (int row = 0; row < transfers.size(); row++) {
-            if (transfers.whyInvalid(row) != null) continue;
-            byBank.computeIfAbsent(transfers.payingBank(row), _ -> IntStream.builder())
-                    .add(row);
+            String bank = transfers.bankToAsk(row);
+            if (bank != null)
+                byBank.computeIfAbsent(bank, _ -> IntStream.builder()).add(row);
         }
         return byBank;
+    }
+
+    /// A refusal speaks only of its own attempt, and an earlier one may yet apply.
+    private static Answer sofar(@Nullable Answer earlier, Answer latest) {
+        if (earlier == null || earlier.status() == Status.REFUSED) return latest;
+        if (!earlier.status().isOpen()) return earlier;
+        return latest.status() == Status.REFUSED ? Answer.uncertified(Status.PENDING, latest.reason()) : latest;
     }
 
     private record Chunk(int number, int[] rows) {}
@@ -127,13 +135,20 @@ final class Submission {
 
         void sendAll(int[] rows, int inFlight) {
             int chunkSize = Math.min(BankGateway.MAX_PER_REQUEST, inFlight);
-            IntStream.iterate(0, first -> first < rows.length, first -> first + chunkSize)
-                    .mapToObj(first -> Arrays.copyOfRange(rows, first, Math.min(first + chunkSize, rows.length)))
+            IntStream.iterate(0, first -> first < rows.length, first -> endOfChunk(rows, first + chunkSize))
+                    .mapToObj(first -> Arrays.copyOfRange(rows, first, endOfChunk(rows, first + chunkSize)))
                     .map(chunk -> new Chunk(series.next(), chunk))
                     .gather(Gatherers.mapConcurrent(
                             Math.min(inFlight / chunkSize, Series.MOST_UNDER_WAY), this::settle))
                     .forEach(answered::addAndGet);
             if (failure != null) throw failure;
+        }
+
+        /// A linked group goes in one request.
+        private int endOfChunk(int[] rows, int least) {
+            int end = Math.min(least, rows.length);
+            while (transfers.isLinked(rows[end - 1])) end++;
+            return end;
         }
 
         /// Returns how many of its transfers have a final answer.
@@ -158,17 +173,22 @@ final class Submission {
 
         /// Returns the rows that are still open.
         private int[] attempt(int number, int[] open) throws InterruptedException {
-            var body = BankGateway.Body.ofTransfers(open.length, i -> transfers.order(open[i]));
             List<Answer> got;
             try {
-                got = gateway.send(body, series.turnOf(number), WAIT);
+                got = transfers.send(gateway, open, series.turnOf(number), WAIT);
             } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
                 got = Collections.nCopies(open.length, UNANSWERED);
             }
             IntStream.Builder stillOpen = IntStream.builder();
-            for (int i = 0; i < open.length; i++) {
-                answers.setRelease(open[i], got.get(i));
-                if (got.get(i).status().isOpen()) stillOpen.add(open[i]);
+            for (int first = 0, end; first < open.length; first = end) {
+                end = endOfChunk(open, first + 1);
+                // Part of a group, sent again, would be linked to the wrong transfers.
+                boolean isOpen = false;
+                for (int i = first; i < end; i++) isOpen |= got.get(i).status().isOpen();
+                for (int i = first; i < end; i++) {
+                    answers.setRelease(open[i], sofar(answers.get(open[i]), got.get(i)));
+                    if (isOpen) stillOpen.add(open[i]);
+                }
             }
             int[] left = stillOpen.build().toArray();
             if (left.length < open.length) progressNanos = System.nanoTime();

@@ -2,9 +2,11 @@ package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -14,6 +16,7 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.OwnNodes;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
+import meridian.gateway.iso.Document.Unhandled;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,7 +36,10 @@ public final class SubmitCommand implements Subcommand {
     @Mixin
     ClusterOption dir = new ClusterOption();
 
-    @Parameters(paramLabel = "FILE", description = "CSV with the columns id,from,to,amount, or ISO 20022 pacs.008.")
+    @Parameters(
+            paramLabel = "FILE",
+            description =
+                    "CSV with the columns id,from,to,amount and optionally deadline_ms,reference,linked; or ISO 20022 pacs.008.")
     Path file = Path.of("");
 
     @Option(names = "--dry-run", description = "Send nothing, and print the rows as they were read.")
@@ -46,6 +52,14 @@ public final class SubmitCommand implements Subcommand {
     @Nullable
     Path reportFile;
 
+    @Option(names = "--count", paramLabel = "N", description = "Send nothing unless the file has this many transfers.")
+    @Nullable
+    Integer count;
+
+    @Option(names = "--total", paramLabel = "AMOUNT", description = "Send nothing unless its amounts add up to this.")
+    @Nullable
+    String total;
+
     @Option(
             names = "--timeout",
             paramLabel = "S",
@@ -56,12 +70,16 @@ public final class SubmitCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         Roster roster = OwnNodes.bestKnownRoster(cluster);
-        TransferXml xml = TransferXml.isXml(file) ? TransferXml.read(file, cluster, roster) : null;
-        Transfers transfers =
-                xml != null ? xml.transfers() : TransferCsv.read(file, Spellings.of(cluster.genesis(), roster));
+        Spellings spellings = Spellings.of(cluster.genesis(), roster);
+        TransferXml xml = TransferXml.isXml(file)
+                ? TransferXml.read(file, cluster.genesisFile(), cluster.genesis(), roster)
+                : null;
+        PaymentFile transfers = xml != null ? xml : TransferCsv.read(file, spellings, total != null);
+        requireControlTotals(transfers, spellings);
         if (reportFile != null) {
             if (xml == null || dryRun) throw new CommandFailure("--report needs a pacs.008 file, and no --dry-run");
             OutputFiles.requireWritable(reportFile);
+            xml.keepSalts();
         }
         var table = new TransferTable(transfers, dryRun);
         var reported = new ArrayList<Answer>();
@@ -72,11 +90,36 @@ public final class SubmitCommand implements Subcommand {
         if (dryRun) submission.rehearse();
         else send(submission, cluster);
         if (xml != null && reportFile != null) xml.writeReport(reportFile, reported);
-        if (dryRun || table.isAllCertified()) {
-            Terminal.note(table.summary() + (dryRun ? "; nothing was sent" : ""));
+        String summary = table.summary() + (xml == null ? "" : describe(xml.unhandled()));
+        if (dryRun || (table.isAllCertified() && (xml == null || xml.unhandled().isEmpty()))) {
+            Terminal.note(summary + (dryRun ? "; nothing was sent" : ""));
             return 0;
         }
-        throw new CommandFailure(table.summary() + (table.isAnyOpen() ? "; submit the file again to finish it" : ""));
+        throw new CommandFailure(summary + (table.isAnyOpen() ? "; submit the file again to finish it" : ""));
+    }
+
+    private void requireControlTotals(PaymentFile transfers, Spellings spellings) {
+        if (count != null && count != transfers.size()) {
+            throw new CommandFailure(file + " has " + transfers.size() + " transfers, but --count is " + count);
+        }
+        if (total == null) return;
+        BigDecimal expected;
+        try {
+            expected = BigDecimal.valueOf(spellings.balance(total), spellings.decimals());
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("--total '" + total + "': " + e.getMessage());
+        }
+        if (expected.compareTo(transfers.total()) != 0) {
+            throw new CommandFailure("the amounts in %s add up to %s, but --total is %s"
+                    .formatted(file, transfers.total().toPlainString(), expected.toPlainString()));
+        }
+    }
+
+    private static String describe(List<Unhandled> messages) {
+        if (messages.isEmpty()) return "";
+        String others = messages.size() == 1 ? "" : " and " + (messages.size() - 1) + " more";
+        return "; not handled: the " + messages.getFirst().type() + " "
+                + messages.getFirst().id() + others;
     }
 
     private static void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {

@@ -2,41 +2,93 @@ package meridian.cli.payment;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
+import meridian.gateway.json.Orders;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 
-/// Reads the CSV that `submit` takes. It reads the whole file first, so that a malformed one pays nothing.
+/// Reads the CSV that `submit` takes, with every field of a transfer over HTTP. It reads the whole file first, so that
+/// a malformed one pays nothing.
 final class TransferCsv {
-    private static final List<String> COLUMNS = List.of("id", "from", "to", "amount");
+    private static final Columns COLUMNS =
+            Columns.needing("id", "from", "to", "amount").allowing("deadline_ms", "reference", "linked", "currency");
+    private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
 
-    private TransferCsv() {}
+    private final Spellings spellings;
+    private final Transfers transfers;
 
-    static Transfers read(Path file, Spellings spellings) throws IOException {
-        var transfers = new Transfers(spellings);
-        CsvInput.read(file, COLUMNS, row -> add(row, spellings, transfers));
-        return transfers;
+    /// The first row that is linked to those after it, or else the next row.
+    private int groupStart;
+
+    private TransferCsv(Spellings spellings) {
+        this.spellings = spellings;
+        transfers = new Transfers(spellings);
     }
 
-    private static void add(CsvInput.Row row, Spellings spellings, Transfers transfers) {
+    /// @param hasControlTotal whether the caller will check the sum of the amounts
+    static Transfers read(Path file, Spellings spellings, boolean hasControlTotal) throws IOException {
+        var reader = new TransferCsv(spellings);
+        CsvInput.read(file, COLUMNS.summing("amount", spellings::balance, hasControlTotal), reader::add);
+        reader.transfers.invalidate(reader.groupStart, reader.transfers.size(), "linked_unfinished");
+        return reader.transfers;
+    }
+
+    private void add(CsvInput.Row row) {
         UUID id = row.get("id", Spellings::id);
         Optional<AccountId> from = row.get("from", spellings::knownAccount);
         Optional<AccountId> to = row.get("to", spellings::knownAccount);
         long amount = row.get("amount", spellings::amount);
+        long deadlineMs = row.getOr("deadline_ms", TransferCsv::milliseconds, Operation.NO_DEADLINE);
+        Reference reference = row.getOr("reference", Reference::new, Reference.NONE);
+        boolean isLinked = row.getOr("linked", TransferCsv::flag, false);
         boolean isOurCurrency = spellings.isOurCurrency(row.text("currency"));
         if (isOurCurrency && from.isPresent() && to.isPresent()) {
-            transfers.add(id, from.get(), to.get(), amount);
-            return;
+            transfers.add(new Operation.Transfer(id, from.get(), to.get(), amount, deadlineMs, reference, isLinked));
+        } else {
+            var asWritten = new Order(
+                    id,
+                    row.get("from", spellings::accountText),
+                    row.get("to", spellings::accountText),
+                    spellings.format(amount));
+            String unknownBank = from.isEmpty() ? "unknown_payer_bank" : "unknown_payee_bank";
+            transfers.addInvalid(asWritten, isOurCurrency ? unknownBank : "wrong_currency");
         }
-        var asWritten = new Order(
-                id,
-                row.get("from", spellings::accountText),
-                row.get("to", spellings::accountText),
-                spellings.format(amount));
-        String unknownBank = from.isEmpty() ? "unknown_payer_bank" : "unknown_payee_bank";
-        transfers.addInvalid(asWritten, isOurCurrency ? unknownBank : "wrong_currency");
+        if (!isLinked) closeGroup();
+    }
+
+    /// Sending the rest of a group without one of its members would link the wrong transfers. Only one bank's can be
+    /// linked.
+    private void closeGroup() {
+        int end = transfers.size();
+        if (end - groupStart > Orders.MAX_LINKED) transfers.invalidate(groupStart, end, "linked_too_long");
+        for (int row = groupStart + 1; row < end; row++) {
+            String bank = transfers.bankToAsk(row);
+            if (bank != null && Objects.equals(bank, transfers.bankToAsk(groupStart))) continue;
+            transfers.invalidate(groupStart, end, "linked_invalid");
+            break;
+        }
+        groupStart = end;
+    }
+
+    private static long milliseconds(String text) {
+        if (MILLISECONDS.matcher(text).matches()) return Long.parseLong(text);
+        throw new IllegalArgumentException(
+                "write whole milliseconds since 1970, with every digit; in a spreadsheet, format the column as text");
+    }
+
+    private static boolean flag(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "1" -> true;
+            case "false", "no", "0" -> false;
+            default -> throw new IllegalArgumentException("write true or false");
+        };
     }
 }

@@ -1,26 +1,32 @@
 package meridian.cli.payment;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.client.Answer;
+import meridian.client.Status;
 
 /// Prints the rows of `submit`, and counts their answers.
 final class TransferTable {
     private final AnswerTable table = new AnswerTable("id", "from", "to", "amount");
     private final Map<String, Integer> counts = new TreeMap<>();
-    private final Transfers transfers;
+    private final PaymentFile transfers;
     private final boolean isDryRun;
     private boolean isAllCertified = true;
     private boolean isAnyOpen;
 
-    TransferTable(Transfers transfers, boolean isDryRun) {
+    TransferTable(PaymentFile transfers, boolean isDryRun) {
         this.transfers = transfers;
         this.isDryRun = isDryRun;
     }
 
-    void print(Answer answer, int row) {
+    /// A row whose id was cancelled to make its rejection final is shown with the reason for that.
+    void print(Answer given, int row) {
+        String whyInvalid = transfers.whyInvalid(row);
+        boolean isInvalid = whyInvalid != null && (isDryRun || given.status() == Status.CANCELLED);
+        Answer answer = isInvalid ? Answer.uncertified(Status.INVALID, requireNonNull(whyInvalid)) : given;
         Order order = transfers.order(row);
         boolean isValid = isDryRun && answer.status().isOpen();
         if (isValid) table.rehearsed(order.id(), order.from(), order.to(), order.amount());

@@ -1,36 +1,62 @@
 package meridian.cli.payment;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
-import meridian.cli.cluster.Cluster;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
+import meridian.client.Turn;
+import meridian.gateway.access.Scope;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Document;
+import meridian.gateway.iso.Document.Unhandled;
+import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.json.InstructionJson;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.json.JsonMapper;
 
 /// A file of pacs.008 messages, read as a gateway would read it.
-record TransferXml(List<Payment> payments, Spellings spellings) {
+final class TransferXml implements PaymentFile {
     private static final int MAX_TRANSACTIONS = 1_000_000;
     private static final int SNIFFED_BYTES = 512;
+    private static final int TYPICAL_INSTRUCTION_BYTES = 192;
+
+    private final List<Unhandled> unhandled;
+    private final List<Payment> payments;
+    private final Spellings spellings;
+    private final AtomicReferenceArray<@Nullable String> salts;
+    private volatile boolean keepsSalts;
+
+    private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings) {
+        this.unhandled = unhandled;
+        this.payments = payments;
+        this.spellings = spellings;
+        salts = new AtomicReferenceArray<>(payments.size());
+    }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
     static boolean isXml(Path file) throws IOException {
@@ -43,40 +69,50 @@ record TransferXml(List<Payment> payments, Spellings spellings) {
         }
     }
 
-    static TransferXml read(Path file, Cluster cluster, Roster roster) throws IOException {
-        Genesis genesis = cluster.genesis();
-        var directory = Directory.read(cluster.genesisFile().resolveSibling(Directory.NAME), roster);
-        var translator = new Translator(directory, genesis.currency(), genesis.decimals());
+    /// Identifiers are looked up in the directory beside the genesis.
+    static TransferXml read(Path file, Path genesisFile, Genesis genesis, Roster roster) throws IOException {
+        var directory = Directory.read(genesisFile.resolveSibling(Directory.NAME), roster);
+        var translator = new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
         try (InputStream in = Files.newInputStream(file)) {
+            Document document = Pacs008.read(in, MAX_TRANSACTIONS);
             return new TransferXml(
-                    translator.translate(Pacs008.read(in, MAX_TRANSACTIONS)), Spellings.of(genesis, roster));
+                    document.unhandled(), translator.translate(document.messages()), Spellings.of(genesis, roster));
         } catch (Invalid refusal) {
             throw new CommandFailure(file + ": " + refusal.explanation());
         }
     }
 
-    Transfers transfers() {
-        var transfers = new Transfers(spellings);
-        for (Payment payment : payments) {
-            Obstacle obstacle = payment.obstacle();
-            if (obstacle != null) transfers.addInvalid(asWritten(payment), obstacle.label());
-            else {
-                UUID id = payment.transaction().id();
-                transfers.add(id, requireNonNull(payment.from()), requireNonNull(payment.to()), payment.amount());
-            }
-        }
-        return transfers;
+    List<Payment> payments() {
+        return payments;
+    }
+
+    List<Unhandled> unhandled() {
+        return unhandled;
+    }
+
+    @Override
+    public int size() {
+        return payments.size();
+    }
+
+    @Override
+    public BigDecimal total() {
+        return payments.stream()
+                .map(payment -> payment.transaction().amount())
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
     /// What has no meaning on this ledger is shown as it was written.
-    private Order asWritten(Payment payment) {
-        Message.Transaction written = payment.transaction();
+    @Override
+    public Order order(int row) {
+        Message.Transaction written = payments.get(row).transaction();
+        Instruction read = payments.get(row).instruction();
         return new Order(
                 written.id(),
-                account(payment.from(), written.debtor()),
-                account(payment.to(), written.creditor()),
-                payment.amount() > 0
-                        ? spellings.format(payment.amount())
+                account(read.from(), written.debtor()),
+                account(read.to(), written.creditor()),
+                read.amount() > 0
+                        ? spellings.format(read.amount())
                         : written.amount().toPlainString());
     }
 
@@ -84,10 +120,53 @@ record TransferXml(List<Payment> payments, Spellings spellings) {
         return known == null ? written.describe() : spellings.format(known);
     }
 
-    /// Writes the pacs.002, given an answer for each of [#transfers].
+    @Override
+    public @Nullable String whyInvalid(int row) {
+        Obstacle obstacle = payments.get(row).instruction().obstacle();
+        return obstacle == null ? null : obstacle.label();
+    }
+
+    /// Also for an invalid row: a rejection must be certified, and an earlier run may have paid it.
+    @Override
+    public @Nullable String bankToAsk(int row) {
+        int bank = payments.get(row).payerBank();
+        return bank < 0 ? null : spellings.banks().get(bank);
+    }
+
+    @Override
+    public boolean isLinked(int row) {
+        return false;
+    }
+
+    @Override
+    public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
+        var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
+        try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
+            json.writeStartArray();
+            for (int row : rows) {
+                InstructionJson.write(json, payments.get(row).instruction(), spellings::format, spellings.decimals());
+            }
+            json.writeEndArray();
+        }
+        var body = new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
+        return gateway.send(body, turn, wait, outcomes -> {
+            var next = Arrays.stream(rows).iterator();
+            if (keepsSalts) InstructionJson.readSalts(outcomes, salt -> salts.set(next.nextInt(), salt));
+        });
+    }
+
+    /// Call it before sending, if a report will be written.
+    void keepSalts() {
+        keepsSalts = true;
+    }
+
+    /// Writes the pacs.002, given an answer for each row.
     void writeReport(Path file, List<Answer> answers) throws IOException {
+        List<Settlement> settlements = IntStream.range(0, size())
+                .mapToObj(row -> new Settlement(answers.get(row), Objects.requireNonNullElse(salts.get(row), "")))
+                .toList();
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-            Pacs002.write(out, payments, i -> payments.get(i).obstacle() == null ? answers.get(i) : null);
+            Pacs002.write(out, unhandled, payments, settlements);
         }
     }
 }

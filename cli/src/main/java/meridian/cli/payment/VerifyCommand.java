@@ -62,7 +62,7 @@ public final class VerifyCommand implements Subcommand {
         throw new MalformedException("its format is not that of a receipt, balance proof or misbehaviour proof");
     }
 
-    private static byte[] read(Path path) throws IOException {
+    static byte[] read(Path path) throws IOException {
         if (Files.isDirectory(path)) throw new CommandFailure(path + " is a folder, not a file");
         try (InputStream in = Files.newInputStream(path)) {
             byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);

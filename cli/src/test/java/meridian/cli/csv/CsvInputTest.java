@@ -1,6 +1,8 @@
 package meridian.cli.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvInputTest {
     private static final Spellings EUROS = new Spellings("EUR", 2, List.of("B01", "B02"));
+    private static final Columns COLUMNS =
+            Columns.needing("account", "balance").summing("balance", EUROS::balance, false);
 
     @ParameterizedTest
     @ValueSource(
@@ -31,7 +36,9 @@ class CsvInputTest {
                 "sep=;\nAccount;BALANCE\nB01-1;1.250,00\nB02-7;0,50\n",
                 "balance\taccount\r1250\tb01-1\r.5\tB02-0007\r",
                 "Balances, 5\" of them\n\n,,\n account , balance ,\nB01-1 , 1250.00 ,\n,,\n\nB02-7,0.50,\n,,\n",
-                ",account,note,balance\n0,B01-1,\"two\nlines\",1250.00\n1,B02-7,,0.50\n",
+                ",account,#note,balance\n0,B01-1,\"two\nlines\",1250.00\n1,B02-7,,0.50\n",
+                "account,note,balance\nB01-1,,1250.00\nB02-7,,0.50",
+                "account;balance\nB01-1;1250\nB02-7;0,50\n;\nTotal:;1.250,50",
                 "account|balance\nB01-1|€ 1 250,00\naccount|balance\nB02-7|0.50 EUR\n"
             })
     void aTableReadsTheSameHoweverItWasSaved(String text) throws IOException {
@@ -50,6 +57,18 @@ class CsvInputTest {
                 arguments("Title\n\naccount,balance\n\nB01-1\n", "row 5: the balance cell is empty"),
                 arguments("account,balance\nB01-1,1\nB01-2,\"2\n", "row 3: a quotation mark is unclosed"),
                 arguments("account;balance\nB01-1;2,50\nB01-2;1.250\n", "row 3: balance '1.250': ambiguous"),
+                arguments(
+                        "account,balance,State\nB01-1,1,\nB01-2,1,frozen\n",
+                        "row 3: the column 'state' would be ignored"),
+                arguments("account,,balance\nB01-1,5,1\n", "row 2: the column 2 would be ignored"),
+                arguments("B01-9,5.00\naccount,balance\nB01-1,1\n", "row 1: it looks like data"),
+                arguments("account,balance\nB01-1,1\nB01-2,2\nTOTAL,4\n", "row 4: the total 4 is not the sum"),
+                arguments("account,balance\nB01-1,1\nTotal,1\nB01-2,2\n", "row 4: it stands below the total"),
+                arguments("account,balance\nB01-1,1.00\nB01-2,123", "row 3: the file looks cut off"),
+                arguments("account;balance\r\nB01-1;1,00 EUR\r\nB01-2;1234567,8", "row 3: the file looks cut off"),
+                arguments("account,balance\nB01-1,1.5\nB01-2,1.25\nB01-3,12", "row 4: the file looks cut off"),
+                arguments("account,balance,#name\nB01-1,1,A\nB01-2,12", "it has fewer cells than every other row"),
+                arguments("balance,account\n1,B01-100\n1,B01-101\n1,B01-1", "its last cell is shorter"),
                 arguments("account,balance\nB03-1,1\n", "row 2: account 'B03-1': unknown bank B03"));
     }
 
@@ -60,8 +79,16 @@ class CsvInputTest {
     }
 
     @Test
-    void anotherEncodingIsNamedAndNotGuessed() {
-        assertRefused("account,balance\nB01-1,1\n".getBytes(UTF_16), "UTF-8");
+    void excelsUnicodeTextIsRead() throws IOException {
+        String text = "account\tbalance\r\nB01-1\t€ 1\r\n";
+        assertEquals(List.of("B01-1=100"), read(("\uFEFF" + text).getBytes(UTF_16LE)));
+        assertEquals(List.of("B01-1=100"), read(text.getBytes(UTF_16)));
+    }
+
+    @Test
+    void anEncodingWithNoMarkIsNamedAndNotGuessed() {
+        assertRefused("account,balance\nB01-1,1\n".getBytes(UTF_16LE), "UTF-8");
+        assertRefused("account,balance\nB01-1,1\u00A0250\n".getBytes(ISO_8859_1), "UTF-8");
     }
 
     @Test
@@ -79,7 +106,7 @@ class CsvInputTest {
 
     private static List<String> read(byte[] file) throws IOException {
         var rows = new ArrayList<String>();
-        CsvInput.read("f", new ByteArrayInputStream(file), List.of("account", "balance"), row -> {
+        CsvInput.read("f", new ByteArrayInputStream(file), COLUMNS, row -> {
             var account = row.get("account", EUROS::account);
             rows.add(account.format(EUROS.banks().get(account.bank())) + "=" + row.get("balance", EUROS::balance));
         });

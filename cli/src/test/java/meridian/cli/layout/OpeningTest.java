@@ -29,6 +29,7 @@ class OpeningTest {
     @CsvSource(delimiter = '|', textBlock = """
         B01-1,5/B02-1,5/B01-01,7               | row 4: the account B01-01 is listed twice
         B01-1,92233720368547758.07/B01-2,0.01  | row 3: the balances add up to more
+        ''                                     | lists no accounts
         B01-281474976710656,1                  | row 2: account
         """)
     void impossibleBalancesNameTheirRow(String rows, String expected, @TempDir Path dir) {
@@ -38,6 +39,6 @@ class OpeningTest {
 
     private static Opening read(Path dir, String rows) throws IOException {
         return Opening.read(
-                Files.writeString(dir.resolve("a.csv"), "account,balance\n" + rows.replace('/', '\n')), EUROS);
+                Files.writeString(dir.resolve("a.csv"), "account,balance\n" + rows.replace('/', '\n') + "\n"), EUROS);
     }
 }

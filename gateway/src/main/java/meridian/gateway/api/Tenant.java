@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import meridian.client.Answers;
 import meridian.client.GatewayState;
@@ -14,6 +15,7 @@ import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.SaltKeys;
 import meridian.transport.metrics.Metrics;
 
 /// One bank that this process serves, with its metrics.
@@ -27,6 +29,7 @@ public final class Tenant {
     private final AtomicLongArray outcomes = new AtomicLongArray(Status.values().length);
     private final Timer writes;
     private final DirectoryFile directory;
+    private final SaltKeys saltKeys;
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
 
     public Tenant(
@@ -35,8 +38,10 @@ public final class Tenant {
             Path paymentKeyFile,
             Path gatewayKeyFile,
             DirectoryFile directory,
+            SaltKeys saltKeys,
             Metrics metrics) {
         this.directory = directory;
+        this.saltKeys = saltKeys;
         this.name = name;
         this.hosted = hosted;
         this.paymentKeyFile = paymentKeyFile;
@@ -88,6 +93,10 @@ public final class Tenant {
         return directory;
     }
 
+    SaltKeys saltKeys() {
+        return saltKeys;
+    }
+
     /// Bounds the statements and net positions under way, each of which holds a thread, memory and a file.
     Semaphore reports() {
         return reports;
@@ -102,9 +111,13 @@ public final class Tenant {
     }
 
     void countAnswers(Answers answers, long startNanos) {
+        countAnswers(answers.size(), answers::status, startNanos);
+    }
+
+    void countAnswers(int count, IntFunction<Status> statuses, long startNanos) {
         writes.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        for (int i = 0; i < answers.size(); i++)
-            outcomes.incrementAndGet(answers.status(i).ordinal());
+        for (int i = 0; i < count; i++)
+            outcomes.incrementAndGet(statuses.apply(i).ordinal());
     }
 
     void countInvalid(int count) {

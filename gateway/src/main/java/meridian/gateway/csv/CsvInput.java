@@ -1,69 +1,84 @@
 package meridian.gateway.csv;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import meridian.protocol.wire.MalformedException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/// Reads a UTF-8 table by its column names, in one pass.
+/// Reads a table by its column names, in one pass.
 ///
-/// The separator may be a comma, semicolon, tab or bar. Letter case and order of the columns, further columns, a title
-/// above the header, empty rows and spaces around cells make no difference. Anything else that is out of place ends
-/// the reading with a [MalformedException] that names the row. Rows are numbered as a spreadsheet shows them.
+/// The separator may be a comma, semicolon, tab or bar. Letter case and order of the columns, a title above the header,
+/// empty rows and spaces around cells make no difference. Nothing else is passed over, but a column whose name starts
+/// with `#`. Whatever is out of place ends the reading with a [MalformedException] that names the row, and that may
+/// come
+/// after the last row was passed on. Rows are numbered as a spreadsheet shows them.
 public final class CsvInput {
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
+    private static final Pattern ACCOUNT = Pattern.compile("[a-z][a-z0-9_-]*-[0-9]+");
+    private static final Pattern TOTAL = Pattern.compile("(grand )?(total|sum):?", Pattern.CASE_INSENSITIVE);
+    private static final char UNDECODED = '\uFFFD';
 
     private final String name;
-    private final List<String> columns;
+    private final Columns columns;
+    private final List<Integer> unread = new ArrayList<>();
     private long rowNumber;
+    private long sum;
+    private boolean isTotalled;
 
-    private CsvInput(String name, List<String> columns) {
+    private CsvInput(String name, Columns columns) {
         this.name = name;
         this.columns = columns;
     }
 
     /// Passes each row of data to `rows`.
-    ///
-    /// @param columns the names that the header must have, in lower case
-    public static void read(Path file, List<String> columns, Consumer<Row> rows) throws IOException {
+    public static void read(Path file, Columns columns, Consumer<Row> rows) throws IOException {
         if (Files.isDirectory(file)) throw new MalformedException(file + " is a folder, not a file");
         try (InputStream bytes = Files.newInputStream(file)) {
             read(file.toString(), bytes, columns, rows);
         }
     }
 
-    /// As [#read(Path, List, Consumer)], with `name` standing for the stream in messages.
-    public static void read(String name, InputStream bytes, List<String> columns, Consumer<Row> rows)
-            throws IOException {
-        var text = new BufferedReader(new InputStreamReader(bytes, UTF_8), 1 << 16);
+    /// As [#read(Path, Columns, Consumer)], with `name` standing for the stream in messages.
+    public static void read(String name, InputStream bytes, Columns columns, Consumer<Row> rows) throws IOException {
+        var text = Text.of(bytes);
+        var lines = new BufferedReader(text, 1 << 16);
         var input = new CsvInput(name, columns);
-        input.readRows(text, input.findHeader(text), rows);
+        input.readRows(text, lines, input.findHeader(lines), rows);
     }
 
     private Header findHeader(BufferedReader text) throws IOException {
+        List<String> required = columns.required();
         Comparator<Header> byFit =
-                Comparator.comparingInt(header -> header.missing(columns).size());
+                Comparator.comparingInt(header -> header.missing(required).size());
         String nearMiss = null;
+        MalformedException dataAbove = null;
         for (String line; rowNumber <= MAX_ROWS_ABOVE_HEADER && (line = text.readLine()) != null; ) {
             rowNumber++;
-            Header header = Header.readings(Cells.withoutMark(line)).min(byFit).orElseThrow();
-            List<String> missing = header.missing(columns);
-            if (missing.isEmpty()) return requireDistinct(header);
-            if (nearMiss == null && missing.size() < columns.size()) {
+            List<Header> readings = Header.readings(Cells.withoutMark(line)).toList();
+            Header header = Collections.min(readings, byFit);
+            List<String> missing = header.missing(required);
+            if (missing.isEmpty()) {
+                if (dataAbove != null) throw dataAbove;
+                return requireDistinct(header);
+            }
+            if (dataAbove == null && readings.stream().anyMatch(this::looksLikeData)) {
+                dataAbove = failure("it looks like data, but stands above the header");
+            }
+            if (nearMiss == null && missing.size() < required.size()) {
                 nearMiss = ", row " + rowNumber + ": the header lacks the column " + String.join(" and ", missing);
             }
         }
@@ -71,28 +86,101 @@ public final class CsvInput {
         throw new MalformedException(name
                 + (nearMiss != null
                         ? nearMiss
-                        : " has no header with the columns " + String.join(", ", columns)
+                        : " has no header with the columns " + String.join(", ", required)
                                 + "; add one, and save the file as CSV in UTF-8"));
     }
 
+    /// Every kind of table names accounts.
+    private boolean looksLikeData(Header line) {
+        long filled = line.names().stream().filter(cell -> !cell.isEmpty()).count();
+        return filled >= columns.required().size()
+                && line.names().stream().anyMatch(cell -> ACCOUNT.matcher(cell).matches());
+    }
+
     private Header requireDistinct(Header header) {
-        for (String column : columns) {
-            if (header.names().indexOf(column) != header.names().lastIndexOf(column)) {
+        for (int i = 0; i < header.namedWidth(); i++) {
+            String column = header.names().get(i);
+            if (!columns.has(column)) {
+                if (!column.startsWith("#")) unread.add(i);
+            } else if (header.names().indexOf(column) != i) {
                 throw failure("the header has two columns named " + column);
             }
         }
         return header;
     }
 
-    private void readRows(BufferedReader text, Header header, Consumer<Row> rows) throws IOException {
-        try (CSVParser parser = CSVParser.parse(text, header.format())) {
+    private void readRows(Text text, BufferedReader lines, Header header, Consumer<Row> rows) throws IOException {
+        int lastColumn = header.namedWidth() - 1;
+        Columns.Sum summed = columns.sum();
+        var last = new LastRow(
+                lastColumn,
+                summed != null && summed.column().equals(header.names().get(lastColumn)));
+        boolean endsInData = false;
+        try (CSVParser parser = CSVParser.parse(lines, header.format())) {
             Iterator<CSVRecord> records = parser.iterator();
             while (advance(records)) {
                 CSVRecord cells = records.next();
+                endsInData = false;
                 if (isEmptyFrom(cells, 0) || header.isRepeatedBy(cells)) continue;
                 requireAligned(cells, header);
-                rows.accept(new Row(header, cells));
+                var row = new Row(header, cells);
+                if (summed != null && checkTotal(row, summed)) continue;
+                requireNothingUnread(cells, header);
+                rows.accept(row);
+                // Past the largest amount it stays negative, which no total can be.
+                if (summed != null && sum >= 0) sum += summed.minorUnits().applyAsLong(row.text(summed.column()));
+                last.see(cells);
+                endsInData = true;
             }
+        }
+        if (!endsInData || text.endsWithLineEnd()) return;
+        rowNumber--;
+        String oddity = last.oddity(text.endsWithQuote() || (summed != null && summed.isVouchedFor()));
+        if (oddity != null) {
+            throw failure("the file looks cut off, since it has no last line end and " + oddity
+                    + "; if it is whole, add the line end");
+        }
+    }
+
+    /// Returns whether the row is the table's total, which must then be right.
+    private boolean checkTotal(Row row, Columns.Sum summed) {
+        if (isTotalled) throw failure("it stands below the total");
+        isTotalled = isTotal(row.cells);
+        if (isTotalled && row.get(summed.column(), summed.minorUnits()::applyAsLong) != sum) {
+            throw failure("the total " + row.text(summed.column()) + " is not the sum of the rows above it");
+        }
+        return isTotalled;
+    }
+
+    /// The word and one figure, and nothing else.
+    private static boolean isTotal(CSVRecord cells) {
+        int filled = 0;
+        String label = "";
+        for (int i = 0; i < cells.size() && filled <= 2; i++) {
+            String cell = Cells.trim(cells.get(i));
+            if (cell.isEmpty()) continue;
+            filled++;
+            if (label.isEmpty() && !Character.isDigit(cell.charAt(cell.length() - 1))) label = cell;
+        }
+        return filled == 2 && !label.isEmpty() && TOTAL.matcher(label).matches();
+    }
+
+    /// An empty column says nothing, and nor does a first one without a name that only numbers the rows.
+    private void requireNothingUnread(CSVRecord cells, Header header) {
+        for (int at = unread.size() - 1; at >= 0; at--) {
+            int i = unread.get(at);
+            String cell = i < cells.size() ? Cells.trim(cells.get(i)) : "";
+            String column = header.names().get(i);
+            if (cell.isEmpty() || (i == 0 && column.isEmpty() && cell.chars().allMatch(Character::isDigit))) continue;
+            MalformedException refusal =
+                    failure("the column %s would be ignored, as the columns are %s; remove it, or put # before its name"
+                            .formatted(
+                                    column.isEmpty() ? String.valueOf(i + 1) : Cells.quote(column),
+                                    columns.describe()));
+            Consumer<String> warning = columns.onUnread();
+            if (warning == null) throw refusal;
+            warning.accept(String.valueOf(refusal.getMessage()));
+            unread.remove(/* index */ at);
         }
     }
 
@@ -111,7 +199,7 @@ public final class CsvInput {
     private void requireAligned(CSVRecord cells, Header header) {
         int width = header.namedWidth();
         boolean mayBePushed = cells.size() > header.names().size()
-                && !columns.contains(header.names().get(width - 1));
+                && !columns.required().contains(header.names().get(width - 1));
         if (mayBePushed || !isEmptyFrom(cells, width)) {
             throw failure("it has " + cells.size() + " cells and the header names " + width
                     + "; a value that contains the separator needs quotation marks");
@@ -152,10 +240,16 @@ public final class CsvInput {
             String text = text(column);
             if (text.isEmpty()) throw failure("the " + column + " cell is empty");
             try {
+                if (text.indexOf(UNDECODED) >= 0) throw new IllegalArgumentException("save the file as CSV in UTF-8");
                 return parser.apply(text);
             } catch (IllegalArgumentException e) {
                 throw failure(column + " " + Cells.quote(text) + ": " + e.getMessage());
             }
+        }
+
+        /// The value of a cell that may be empty.
+        public <T> T getOr(String column, Function<String, T> parser, T ifEmpty) {
+            return text(column).isEmpty() ? ifEmpty : get(column, parser);
         }
 
         public long number() {

@@ -37,7 +37,7 @@ public final class Directory {
     ///
     /// @throws Invalid naming the row that is wrong, or whose bank the roster lacks
     public static Directory read(Path file, Roster roster) {
-        DirectoryRows rows = DirectoryRows.read(file, roster, bank -> {
+        DirectoryRows rows = DirectoryRows.read(file, DirectoryRows.COLUMNS, roster, bank -> {
             throw new IllegalArgumentException("unknown bank " + bank);
         });
         return new Directory(rows, roster);

@@ -15,10 +15,13 @@ public final class DirectoryFile {
     private final AtomicReference<Directory> current;
 
     /// A process starts from a roster that may be older than the file, so a bank that it lacks is no mistake yet.
+    /// Nor does a column too many keep its banks from paying.
     public DirectoryFile(Path file, Roster atStart) {
         this.file = file;
         var unknown = new TreeSet<String>();
-        current = new AtomicReference<>(new Directory(DirectoryRows.read(file, atStart, unknown::add), atStart));
+        var columns = DirectoryRows.COLUMNS.warningOfOthers(warning -> LOG.log(Level.WARNING, warning));
+        current =
+                new AtomicReference<>(new Directory(DirectoryRows.read(file, columns, atStart, unknown::add), atStart));
         if (!unknown.isEmpty()) {
             LOG.log(Level.WARNING, file + " names " + unknown + "; those rows count once the ledger lists that bank");
         }

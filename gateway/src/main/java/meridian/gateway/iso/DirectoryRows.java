@@ -5,11 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
@@ -21,7 +21,7 @@ import meridian.protocol.wire.MalformedException;
 final class DirectoryRows {
     static final int SHORT_BIC_LENGTH = 8;
 
-    private static final List<String> COLUMNS = List.of("type", "identifier", "target");
+    static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
     private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}");
     private static final Pattern BIC = Pattern.compile("[A-Z0-9]{11}");
     private static final Pattern SCIENTIFIC = Pattern.compile("[0-9][.,][0-9]+E\\+[0-9]+");
@@ -49,10 +49,10 @@ final class DirectoryRows {
     ///
     /// @param onUnknownBank hears of each bank that the roster lacks, and may throw `IllegalArgumentException`
     /// @throws Invalid naming the row that is wrong
-    static DirectoryRows read(Path file, Roster roster, Consumer<String> onUnknownBank) {
+    static DirectoryRows read(Path file, Columns columns, Roster roster, Consumer<String> onUnknownBank) {
         var rows = new DirectoryRows(roster, onUnknownBank);
         try {
-            if (Files.exists(file)) CsvInput.read(file, COLUMNS, rows::add);
+            if (Files.exists(file)) CsvInput.read(file, columns, rows::add);
             return rows;
         } catch (MalformedException e) {
             throw new Invalid(409, "bad_directory", String.valueOf(e.getMessage()));

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// Every element of a pacs.008 that is read, by its whole path. Names such as `Id` and `BICFI` recur all over a
+/// Every element of a pacs.008 that is acted on, by its whole path. Names such as `Id` and `BICFI` recur all over a
 /// message, so a name alone could pick up an intermediary's or an ultimate debtor's.
 enum Field {
     MESSAGE_ID(35, "GrpHdr/MsgId"),
+    CREATED(40, "GrpHdr/CreDtTm"),
+    EXPIRY(40, "GrpHdr/XpryDtTm"),
     COUNT(15, "GrpHdr/NbOfTxs"),
     CONTROL_SUM(40, "GrpHdr/CtrlSum"),
     TOTAL(40, "GrpHdr/TtlIntrBkSttlmAmt"),
@@ -19,6 +21,9 @@ enum Field {
     UETR(36, "CdtTrfTxInf/PmtId/UETR"),
     AMOUNT(40, "CdtTrfTxInf/IntrBkSttlmAmt"),
     DATE(35, "CdtTrfTxInf/IntrBkSttlmDt"),
+    FROM_TIME(35, "CdtTrfTxInf/SttlmTmReq/FrTm"),
+    TILL_TIME(35, "CdtTrfTxInf/SttlmTmReq/TillTm"),
+    REJECT_TIME(35, "CdtTrfTxInf/SttlmTmReq/RjctTm"),
     DEBTOR_BIC(35, "CdtTrfTxInf/DbtrAgt/FinInstnId/BICFI", "CdtTrfTxInf/DbtrAgt/FinInstnId/BIC"),
     DEBTOR_MEMBER(35, "CdtTrfTxInf/DbtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
     DEBTOR_AGENT(256, "CdtTrfTxInf/DbtrAgt/FinInstnId/Othr/Id"),

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.protocol.crypto.Hash;
 
 /// One pacs.008 as its sender wrote it, before any question of whether this ledger can take it. Text that the message
 /// does not have is empty.
@@ -14,13 +15,16 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
     /// One credit transfer.
     ///
     /// @param id the UETR, or else derived from the message's identifiers
+    /// @param content the hash of all that it says, which a true resend has too
     /// @param amount the interbank settlement amount, with the decimals that were written
     public record Transaction(
             UUID id,
+            Hash content,
             References references,
             String currency,
             BigDecimal amount,
             String settlementDate,
+            Period period,
             Party debtor,
             Party creditor) {}
 

@@ -24,21 +24,34 @@ import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import org.codehaus.stax2.XMLStreamReader2;
+import org.jspecify.annotations.Nullable;
 
-/// Reads one `FIToFICstmrCdtTrf` element. It keeps each [Field] and passes over all else.
+/// Reads one `FIToFICstmrCdtTrf` element. It keeps each [Field], and of all else only the [Content].
 final class MessageReader {
     /// The schema's decimal, less the minus sign. It has no exponent and no separator but the point.
     private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
 
     private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
     private static final Set<Field> OF_TRANSACTION = EnumSet.range(Field.INSTRUCTION_ID, Field.CREDITOR_ACCOUNT);
+    private static final Step HEADER = Objects.requireNonNull(Field.MESSAGE.children.get("GrpHdr"));
     private static final Step TRANSACTION = Objects.requireNonNull(Field.MESSAGE.children.get("CdtTrfTxInf"));
+
+    /// The parts of a header that speak of its transactions. The rest speaks of the message, and may change in a
+    /// resend.
+    private static final Set<String> SHARED_TERMS = Set.of("SttlmInf", "PmtTpInf", "InstgAgt", "InstdAgt");
+
+    private static final int DATE_LENGTH = "2027-01-06".length();
 
     private final XMLStreamReader2 xml;
     private final int maxTransactions;
     private final Map<Field, String> values = new EnumMap<>(Field.class);
     private final Map<List<String>, Integer> timesSeen = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
+    private final Map<Hash, Integer> timesRepeated = new HashMap<>();
+    private final Content content = new Content();
+    private final StringBuilder characters = new StringBuilder();
+    private String version = "";
+    private @Nullable String sharedTerms;
     private String currency = "";
 
     MessageReader(XMLStreamReader2 xml, int maxTransactions) {
@@ -46,8 +59,20 @@ final class MessageReader {
         this.maxTransactions = maxTransactions;
     }
 
-    Message read(String version) throws XMLStreamException {
-        readChildren(Field.MESSAGE);
+    static boolean isDecimal(String text) {
+        return DECIMAL.matcher(text).matches();
+    }
+
+    Message read() throws XMLStreamException {
+        while (nextChild()) {
+            // In a clearing file the element itself may be the envelope's, and only its children name the version.
+            if (version.isEmpty()) version = Pacs008.versionOf(xml);
+            switch (xml.getLocalName()) {
+                case "GrpHdr" -> readHeader();
+                case "CdtTrfTxInf" -> readTransaction();
+                default -> xml.skipElement();
+            }
+        }
         if (transactions.isEmpty()) throw malformed("the message has no CdtTrfTxInf");
         if (decimal(Field.COUNT).compareTo(BigDecimal.valueOf(transactions.size())) != 0) {
             throw malformed("NbOfTxs is " + text(Field.COUNT) + ", but the message has " + transactions.size());
@@ -57,41 +82,78 @@ final class MessageReader {
         return new Message(version, required(Field.MESSAGE_ID), totalsAgree, transactions);
     }
 
-    private void readChildren(Step parent) throws XMLStreamException {
+    private boolean nextChild() throws XMLStreamException {
         for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
-            if (event != XMLStreamConstants.START_ELEMENT) continue;
-            Step step = parent.children.get(xml.getLocalName());
-            if (step == null) xml.skipElement();
-            else if (step.field != null) readValue(step.field);
-            else readChildren(step);
-            if (TRANSACTION.equals(step)) endTransaction();
+            if (event == XMLStreamConstants.START_ELEMENT) return true;
         }
+        return false;
     }
 
-    private void readValue(Field field) throws XMLStreamException {
+    private void readHeader() throws XMLStreamException {
+        if (sharedTerms != null) throw malformed("GrpHdr is given twice");
+        while (nextChild()) {
+            readElement(HEADER.children.get(xml.getLocalName()), SHARED_TERMS.contains(xml.getLocalName()));
+        }
+        sharedTerms = content.finish().toString();
+    }
+
+    /// Reads the element at whose start the reader stands.
+    private void readElement(@Nullable Step step, boolean isContent) throws XMLStreamException {
+        Field field = step == null ? null : step.field;
         if (field == Field.AMOUNT) currency = Objects.requireNonNullElse(xml.getAttributeValue(null, "Ccy"), "");
-        String value = xml.getElementText().strip();
-        if (value.length() > field.maxLength) {
+        String name = xml.getLocalName();
+        if (isContent) content.open(xml);
+        for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
+            if (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA) {
+                if (characters.isEmpty() && xml.isWhiteSpace()) continue;
+                characters.append(xml.getTextCharacters(), xml.getTextStart(), xml.getTextLength());
+            } else if (event == XMLStreamConstants.START_ELEMENT) {
+                if (field != null) throw malformed(field.path() + " holds an element, and not just text");
+                takeText(name, isContent);
+                Step child = step == null ? null : step.children.get(xml.getLocalName());
+                readElement(child, isContent && (child == null || child.field != Field.DATE));
+            }
+        }
+        String text = takeText(name, isContent);
+        if (isContent) content.close();
+        if (field != null) keep(field, text.strip());
+    }
+
+    private String takeText(String element, boolean isContent) {
+        if (characters.isEmpty()) return "";
+        String text = characters.toString();
+        characters.setLength(0);
+        if (isContent) content.text(element, text);
+        return text;
+    }
+
+    private void keep(Field field, String value) {
+        if (value.codePointCount(0, value.length()) > field.maxLength) {
             throw malformed(field.path() + " is longer than " + field.maxLength + " characters");
         }
         if (value.chars().anyMatch(Character::isISOControl)) throw malformed(field.path() + " has a control character");
         if (values.put(field, value) != null) throw malformed(field.path() + " is given twice");
     }
 
-    private void endTransaction() {
-        if (transactions.size() == maxTransactions) {
-            throw new Invalid(413, "too_many_elements", "the document has too many transactions; split it");
-        }
+    private void readTransaction() throws XMLStreamException {
+        if (sharedTerms == null) throw malformed("GrpHdr is missing before the first CdtTrfTxInf");
+        if (transactions.size() == maxTransactions) throw Pacs008.tooMany();
+        readElement(TRANSACTION, true);
+        String date = values.getOrDefault(Field.DATE, text(Field.GROUP_DATE));
         var references = new References(
                 text(Field.INSTRUCTION_ID), text(Field.END_TO_END_ID), text(Field.TRANSACTION_ID), text(Field.UETR));
         BigDecimal amount = decimal(Field.AMOUNT);
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
         transactions.add(new Transaction(
                 references.uetr().isEmpty() ? derivedId(references) : uetr(references.uetr()),
+                finishContent(sharedTerms, date, references),
                 references,
                 currency,
                 amount,
-                values.getOrDefault(Field.DATE, text(Field.GROUP_DATE)),
+                date,
+                Period.of(
+                        timeOn(date, Field.FROM_TIME),
+                        List.of(timeOn(date, Field.TILL_TIME), timeOn(date, Field.REJECT_TIME), text(Field.EXPIRY))),
                 party(
                         Field.DEBTOR_BIC,
                         Field.DEBTOR_MEMBER,
@@ -105,6 +167,29 @@ final class MessageReader {
                         Field.CREDITOR_IBAN,
                         Field.CREDITOR_ACCOUNT)));
         OF_TRANSACTION.forEach(values::remove);
+    }
+
+    /// A UETR names a transaction in any message. Without one it belongs to its message, and if it has no date either,
+    /// the day on which that was made is all that tells this month's order from the last.
+    private Hash finishContent(String headerTerms, String date, References references) {
+        boolean hasUetr = !references.uetr().isEmpty();
+        content.note(headerTerms);
+        content.note(date.isEmpty() && !hasUetr ? dayOf(text(Field.CREATED)) : date);
+        content.note(hasUetr ? "" : required(Field.MESSAGE_ID));
+        Hash hash = content.finish();
+        // A message that holds a transaction twice asks for the money twice, so the copy is no resend.
+        int occurrence = timesRepeated.merge(hash, 1, Integer::sum);
+        if (occurrence == 1) return hash;
+        content.note(hash + " " + occurrence);
+        return content.finish();
+    }
+
+    private String timeOn(String date, Field time) {
+        return text(time).isEmpty() ? "" : dayOf(date) + "T" + text(time);
+    }
+
+    private static String dayOf(String date) {
+        return date.substring(0, Math.min(date.length(), DATE_LENGTH));
     }
 
     /// Only identifiers go in. With an amount or a time, a resend that differs in one would be paid again, where now
@@ -148,7 +233,7 @@ final class MessageReader {
 
     private BigDecimal decimal(Field field) {
         String text = required(field);
-        if (DECIMAL.matcher(text).matches()) return new BigDecimal(text);
+        if (isDecimal(text)) return new BigDecimal(text);
         throw malformed(field.path() + " is '" + text + "', which is not a plain number such as 1250.00");
     }
 

@@ -10,6 +10,10 @@ public enum Obstacle {
     INVALID_AMOUNT("AM12", true),
     NO_PAYER_ACCOUNT("AC02", true),
     NO_PAYEE_ACCOUNT("AC03", true),
+    /// A time to settle by, or from, has no date or no offset from UTC.
+    UNCLEAR_SETTLEMENT_TIME("DT01", true),
+    /// It is never rejected for this, so it has no code.
+    NOT_YET_DUE("", false),
     CONTROL_SUM_MISMATCH("AM10", false),
     UNKNOWN_PAYER_BANK("DNOR", false),
     UNKNOWN_PAYEE_BANK("CNOR", false),
@@ -29,8 +33,8 @@ public enum Obstacle {
         return code;
     }
 
-    /// Whether it follows from the transaction's own fields. Otherwise another directory or another header would let
-    /// the same transaction through, and may have done so already.
+    /// Whether it follows from the transaction's own fields. Otherwise another directory, header or hour would let
+    /// the same transaction through.
     public boolean isPermanent() {
         return permanent;
     }

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Puts transactions into one ledger's terms. Identifiers that contradict each other name nothing, since following
 /// either one would be a guess.
-public record Translator(Directory directory, String currency, int decimals) {
+///
+/// @param nowMs decides whether a transaction is due
+public record Translator(Directory directory, String currency, int decimals, long nowMs) {
     private static final int UNKNOWN = -1;
 
     /// One payment for each transaction, in order.
@@ -35,8 +37,17 @@ public record Translator(Directory directory, String currency, int decimals) {
             else if (payeeBank < 0) obstacle = Obstacle.UNKNOWN_PAYEE_BANK;
             else if (from == null) obstacle = Obstacle.UNKNOWN_PAYER_ACCOUNT;
             else if (to == null) obstacle = Obstacle.UNKNOWN_PAYEE_ACCOUNT;
+            else if (transaction.period().fromMs() > nowMs) obstacle = Obstacle.NOT_YET_DUE;
         }
-        return new Payment(message, transaction, payerBank, from, to, amount, obstacle);
+        var instruction = new Instruction(
+                transaction.id(),
+                transaction.content(),
+                from,
+                to,
+                amount,
+                transaction.period().untilMs(),
+                obstacle);
+        return new Payment(message, transaction, payerBank, instruction);
     }
 
     private @Nullable Obstacle obstacleInFields(Transaction transaction, long amount) {
@@ -44,7 +55,8 @@ public record Translator(Directory directory, String currency, int decimals) {
         if (transaction.amount().signum() == 0) return Obstacle.ZERO_AMOUNT;
         if (amount == 0) return Obstacle.INVALID_AMOUNT;
         if (transaction.debtor().account().isEmpty()) return Obstacle.NO_PAYER_ACCOUNT;
-        return transaction.creditor().account().isEmpty() ? Obstacle.NO_PAYEE_ACCOUNT : null;
+        if (transaction.creditor().account().isEmpty()) return Obstacle.NO_PAYEE_ACCOUNT;
+        return transaction.period().isClear() ? null : Obstacle.UNCLEAR_SETTLEMENT_TIME;
     }
 
     /// In XML the point is always the decimal point, so further zeros are no ambiguity. Nothing is rounded.

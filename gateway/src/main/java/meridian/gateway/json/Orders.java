@@ -16,7 +16,7 @@ public final class Orders {
     public static final int MAX_ELEMENTS = 20_000;
 
     /// A group must fit one batch, whatever optional fields its transfers have.
-    private static final int MAX_LINKED = 4096;
+    public static final int MAX_LINKED = 4096;
 
     private static final int TYPICAL_ELEMENT_BYTES = 100;
 

@@ -211,7 +211,9 @@ paths:
     post:
       operationId: submitPacs008
       summary: Pay the transactions of ISO 20022 messages, exactly once each
-      description: While a transaction is PDNG, send the same document again.
+      description: >-
+        While a transaction is PDNG, send the same document again. ACSC and RJCT are final. A transaction that differs
+        from the one that used its id is RJCT AM05.
       parameters:
         - $ref: "#/components/parameters/Timeout"
       requestBody:
@@ -222,6 +224,49 @@ paths:
         "200":
           description: A pacs.002.001.10 with the status of each transaction, in order.
           content: { application/xml: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "403": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/pacs.008/transactions:
+    post:
+      operationId: submitPacs008Transactions
+      summary: Pay pacs.008 transactions that the caller has read and hashed itself, as `meridian submit` does
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/After"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 20000
+              items:
+                type: object
+                required: [id, content]
+                additionalProperties: false
+                properties:
+                  id: { type: string, format: uuid }
+                  content: { type: string, pattern: "^[0-9a-f]{64}$", description: The hash of the transaction's content. }
+                  from: { type: string }
+                  to: { type: string }
+                  amount: { type: string }
+                  deadline_ms: { type: integer, format: int64 }
+                  obstacle:
+                    type: string
+                    description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed.
+      responses:
+        "200":
+          description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  allOf:
+                    - $ref: "#/components/schemas/Outcome"
+                    - { type: object, properties: { salt: { type: string } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
         default: { $ref: "#/components/responses/Error" }

@@ -163,6 +163,32 @@ class Pacs008Test {
     }
 
     @Test
+    void aClearingFileYieldsItsPaymentsAndNamesItsOtherMessages() {
+        String bulk = ONE.replaceAll("</?Document[^>]*>", "")
+                .replace(
+                        "<FIToFICstmrCdtTrf",
+                        "<f:FIToFICstmrCdtTrf xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'")
+                .replace("</FIToFICstmrCdtTrf", "</f:FIToFICstmrCdtTrf");
+        String recall = "<f:FIToFIPmtCxlReq xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'>"
+                + "<Assgnmt><Id>R1</Id></Assgnmt>" + ONE + "</f:FIToFIPmtCxlReq>";
+        String file = "<f:File xmlns:f='urn:example'>" + bulk + recall + "<PmtRtr>" + ONE + "</PmtRtr></f:File>";
+        Document read = Pacs008.read(new ByteArrayInputStream(file.getBytes(UTF_8)), 10);
+        assertEquals(
+                List.of("pacs.008.001.08"),
+                read.messages().stream().map(Message::version).toList());
+        assertEquals(
+                List.of(new Document.Unhandled("camt.056.001.08", "R1"), new Document.Unhandled("pacs.004", "M1")),
+                read.unhandled());
+        assertRefused("<AppHdr/>" + ONE, "needs one root element");
+    }
+
+    @Test
+    void aLengthIsCountedInCharacters() {
+        assertEquals(1, ids(ONE.replace("E1", "𠮷".repeat(35))).size());
+        assertRefused(ONE.replace("E1", "𠮷".repeat(36)), "longer than 35");
+    }
+
+    @Test
     void sizeAndDepthAreBounded() {
         assertRefused("<Envelope>" + ONE.repeat(11) + "</Envelope>", "too many transactions");
         assertRefused("<a>".repeat(200) + ONE + "</a>".repeat(200), "Depth");
@@ -193,7 +219,7 @@ class Pacs008Test {
     }
 
     private static List<Message> read(byte[] document) {
-        return Pacs008.read(new ByteArrayInputStream(document), 10);
+        return Pacs008.read(new ByteArrayInputStream(document), 10).messages();
     }
 
     private static String message(String id, String... transactions) {

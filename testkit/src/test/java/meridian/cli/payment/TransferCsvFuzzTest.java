@@ -22,7 +22,7 @@ class TransferCsvFuzzTest {
                 "Amount\tID\tFrom\tTo\r\n12,5\t" + id + "\tB01-1\tB09-2\r\n");
 
         Fuzzer.text(samples, MalformedException.class, input -> {
-            Transfers transfers = TransferCsv.read(Files.write(folder.resolve("pay.csv"), input), spellings);
+            Transfers transfers = TransferCsv.read(Files.write(folder.resolve("pay.csv"), input), spellings, false);
             for (int row = 0; row < transfers.size(); row++) {
                 String amount = transfers.order(row).amount();
                 assertDoesNotThrow(() -> Amount.parse(amount, 2));

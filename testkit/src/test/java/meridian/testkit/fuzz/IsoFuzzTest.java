@@ -1,6 +1,7 @@
 package meridian.testkit.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,15 +11,20 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.xml.parsers.DocumentBuilderFactory;
+import meridian.client.Status;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Document;
+import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.Operation;
@@ -73,14 +79,19 @@ class IsoFuzzTest {
 
     @Test
     void everyDocumentThatIsTakenHasExactAmountsAndAWellFormedReport() throws Exception {
-        var translator = new Translator(directoryOf(DIRECTORY.getBytes(UTF_8)), "EUR", 2);
+        var translator = new Translator(directoryOf(DIRECTORY.getBytes(UTF_8)), "EUR", 2, 0);
         var reports = DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder();
 
         Fuzzer.run(documents(), IsoFuzzTest::changed, Invalid.class, input -> {
-            List<Payment> payments = translator.translate(Pacs008.read(new ByteArrayInputStream(input), 10));
+            Document document = Pacs008.read(new ByteArrayInputStream(input), 10);
+            List<Payment> payments = translator.translate(document.messages());
             payments.forEach(IsoFuzzTest::assertExact);
             var report = new ByteArrayOutputStream();
-            Pacs002.write(report, payments, _ -> null);
+            Pacs002.write(
+                    report,
+                    document.unhandled(),
+                    payments,
+                    Collections.nCopies(payments.size(), Settlement.uncertified(Status.PENDING, "not_sent")));
             var statuses = reports.parse(new ByteArrayInputStream(report.toByteArray()))
                     .getElementsByTagName("TxSts");
             assertEquals(payments.size(), statuses.getLength());
@@ -99,7 +110,10 @@ class IsoFuzzTest {
     }
 
     private static void assertExact(Payment payment) {
-        if (!(payment.operation() instanceof Operation.Transfer transfer)) return;
+        Instruction read = payment.instruction();
+        if (read.obstacle() != null) return;
+        var transfer = new Operation.Transfer(
+                read.id(), requireNonNull(read.from()), requireNonNull(read.to()), read.amount());
         assertEquals(
                 0,
                 BigDecimal.valueOf(transfer.amount(), 2)

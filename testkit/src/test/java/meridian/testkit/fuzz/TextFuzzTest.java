@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Function;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.GatewaySettings;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.OperationForm;
@@ -152,7 +153,10 @@ class TextFuzzTest {
                 samples,
                 MalformedException.class,
                 input -> CsvInput.read(
-                        "sample", new ByteArrayInputStream(input), List.of("id", "from", "to", "amount"), row -> {
+                        "sample",
+                        new ByteArrayInputStream(input),
+                        Columns.needing("id", "from", "to", "amount"),
+                        row -> {
                             row.get("id", Spellings::id);
                             row.get("from", spellings::account);
                             row.get("amount", spellings::amount);

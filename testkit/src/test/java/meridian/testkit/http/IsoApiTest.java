@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// pacs.008 in and pacs.002 out. Each test has accounts of its own, on one running ledger.
 class IsoApiTest {
@@ -104,8 +106,93 @@ class IsoApiTest {
         assertEquals(List.of("ACSC"), statuses(send(late).text()));
 
         assertEquals(200, load("").status());
-        assertEquals(List.of("PDNG"), statuses(send(late).text()));
+        assertEquals(List.of("ACSC"), statuses(send(late).text()));
+        assertEquals(List.of("RJCT AM05"), statuses(send(named(late, "Another")).text()));
+        assertEquals(
+                200,
+                load("bic,COBADEFF,B02\niban," + IBAN + ",B02-4\naccount,0042,B01-3\n")
+                        .status());
+        assertEquals(List.of("ACSC"), statuses(send(late).text()));
+        assertEquals(200, load("").status());
         assertEquals("993.00", balance("B01-3"));
+    }
+
+    @Test
+    void anotherTransactionUnderAUsedIdIsADuplicate() throws Exception {
+        String invoice = transaction(randomUUID(), "B01-6", "B02-6", "10");
+        String other = invoice.replace("</CdtTrfTxInf>", "<RmtInf><Ustrd>Invoice 2</Ustrd></RmtInf></CdtTrfTxInf>");
+        assertStatuses(pacs008("two", invoice, other, invoice), "ACSC", "RJCT AM05", "RJCT AM05");
+        assertStatuses(pacs008("again", named(invoice, "Another"), invoice), "RJCT AM05", "ACSC");
+        assertStatuses(pacs008("unpayable", invoice.replace("EUR", "USD")), "RJCT AM05");
+
+        String january = pacs008("17", invoice.replaceAll("<UETR>.*</UETR>", ""));
+        assertStatuses(january, "ACSC");
+        assertStatuses(january.replace("2027-01-05", "2027-02-05"), "RJCT AM05");
+        assertStatuses(january.replace("T09:00", "T09:05"), "ACSC");
+        assertEquals("980.00", balance("B01-6"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        <CdtrAcct>.*</CdtrAcct> | ''                                                 | AC03
+        <DbtrAcct>.*</DbtrAcct> | ''                                                 | AC02
+        EUR                     | USD                                                | AM03
+        >10<                    | >0<                                                | AM01
+        >10<                    | >10.001<                                           | AM12
+        <ChrgBr>                | <SttlmTmReq><RjctTm>10:00:00</RjctTm></SttlmTmReq>$0 | DT01
+        """)
+    void aRejectedIdNeverPays(String part, String replacement, String code) throws Exception {
+        String whole = pacs008("final", transaction(randomUUID(), "B01-7", "B02-7", "10"));
+        String flawed = whole.replaceAll(part, replacement);
+        assertStatuses(flawed, "RJCT " + code);
+        assertStatuses(whole, "RJCT DS02");
+        assertStatuses(flawed, "RJCT " + code);
+        assertEquals("1000.00", balance("B01-7"));
+    }
+
+    @Test
+    void aTransactionSettlesOnlyWithinItsTimes() throws Exception {
+        assertStatuses(timed("2020-01-01", "<RjctTm>10:00:00Z</RjctTm>"), "RJCT TM01");
+        assertStatuses(timed("2999-01-01", "<FrTm>10:00:00+01:00</FrTm>"), "PDNG");
+        assertStatuses(timed("2020-01-01", "<FrTm>10:00:00+01:00</FrTm>"), "ACSC");
+        assertStatuses(timed("2999-01-01", "<TillTm>10:00:00Z</TillTm>"), "ACSC");
+        assertEquals("998.00", balance("B01-8"));
+    }
+
+    /// Release 1.0.0 made exactly this transfer of a transaction.
+    @Test
+    void anIdThatWasPaidWithNoSealIsComparedByWhatWasStored() throws Exception {
+        UUID id = randomUUID();
+        String plain = "{\"id\":\"%s\",\"from\":\"B01-9\",\"to\":\"B02-9\",\"amount\":\"5.00\"}".formatted(id);
+        ledger.awaitServing(GATEWAY);
+        assertEquals(
+                "applied",
+                ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", plain).field("status"));
+
+        String report =
+                send(pacs008("old", transaction(id, "B01-9", "B02-9", "5"))).text();
+        assertEquals(
+                List.of("ACSC content_not_compared"),
+                select(report, "pacs.002.001.10", "//TxInfAndSts", "concat(TxSts, ' ', */AddtlInf, AcctSvcrRef)"));
+        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-8", "5")), "RJCT AM05");
+        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "6")), "RJCT AM05");
+        assertEquals("995.00", balance("B01-9"));
+    }
+
+    @Test
+    void aRecallBesideAPaymentIsRejectedByName() throws Exception {
+        String recall = "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'><FIToFIPmtCxlReq>"
+                + "<Assgnmt><Id>R1</Id></Assgnmt></FIToFIPmtCxlReq></Document>";
+        String payment = pacs008("mixed", transaction(randomUUID(), "B01-10", "B02-10", "1"));
+        String report = send("<File>" + payment + recall + "</File>").text();
+        assertEquals(List.of("ACSC"), statuses(report));
+        assertEquals(
+                List.of("R1 camt.056.001.08 RJCT"),
+                select(
+                        report,
+                        "pacs.002.001.10",
+                        "//OrgnlGrpInfAndSts",
+                        "concat(OrgnlMsgId, ' ', OrgnlMsgNmId, ' ', GrpSts)"));
     }
 
     @Test
@@ -141,6 +228,21 @@ class IsoApiTest {
                 "both are final", () -> !statuses(send(message).text()).contains("PDNG"));
         assertEquals(List.of("ACSC", "RJCT CNOR"), statuses(send(message).text()));
         assertEquals("999.00", balance("B01-5"));
+    }
+
+    private static void assertStatuses(String document, String... expected) throws Exception {
+        assertEquals(List.of(expected), statuses(send(document).text()));
+    }
+
+    private static String named(String xml, String debtor) {
+        return xml.replace("<Dbtr/>", "<Dbtr><Nm>" + debtor + "</Nm></Dbtr>");
+    }
+
+    private static String timed(String date, String times) {
+        return pacs008("timed", transaction(randomUUID(), "B01-8", "B02-8", "1"))
+                .replace(
+                        "<ChrgBr>",
+                        "<IntrBkSttlmDt>" + date + "</IntrBkSttlmDt><SttlmTmReq>" + times + "</SttlmTmReq><ChrgBr>");
     }
 
     private static String byIban(UUID uetr) {

@@ -2,7 +2,9 @@ package meridian.testkit.chaos.traffic;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -27,16 +29,36 @@ import tools.jackson.databind.JsonNode;
 /// Makes one bank's calls, and records each with its answer.
 ///
 /// @param newestHeight the highest that any bank has been told
-record Teller(int bank, Api api, Plan plan, Genesis genesis, Recorder recorder, AtomicLong newestHeight) {
+/// @param sealed the first serial of each array that has gone as pacs.008
+record Teller(
+        int bank,
+        Api api,
+        Plan plan,
+        Genesis genesis,
+        Recorder recorder,
+        AtomicLong newestHeight,
+        Set<Integer> sealed) {
     private static final String TRANSFERS = "/v1/transfers";
     private static final int MESSAGES_ONE_IN = 8;
 
-    /// Some attempts go as pacs.008, so one id may come both ways. Its answer does not mark replays.
+    Teller(int bank, Api api, Plan plan, Genesis genesis, Recorder recorder, AtomicLong newestHeight) {
+        this(bank, api, plan, genesis, recorder, newestHeight, ConcurrentHashMap.newKeySet());
+    }
+
+    /// Some attempts go as pacs.008, so one id may come both ways. Once it has, it keeps to that: the transfer may
+    /// carry the message's seal, and JSON without it would be another transfer.
     List<Span> send(Call call, int first, int count, SplittableRandom dice) throws InterruptedException {
+        boolean isDrawn = call != Call.REPEAT && dice.nextInt(MESSAGES_ONE_IN) == 0;
+        if (isDrawn && call != Call.ALTER) sealed.add(first);
+        boolean isMessage = isDrawn || (call != Call.ALTER && sealed.contains(first));
+        // A pacs.002 does not mark replays.
+        return send(isMessage && call == Call.REPEAT ? Call.RETRY : call, first, count, isMessage);
+    }
+
+    private List<Span> send(Call call, int first, int count, boolean isMessage) throws InterruptedException {
         List<Plan.Transfer> transfers = IntStream.range(first, first + count)
                 .mapToObj(serial -> plan.transfer(bank, serial).plus(call == Call.ALTER ? 1 : 0))
                 .toList();
-        boolean isMessage = call != Call.REPEAT && dice.nextInt(MESSAGES_ONE_IN) == 0;
         String body = isMessage
                 ? Pacs.message(plan, transfers)
                 : transfers.stream().map(this::json).collect(Collectors.joining(",", "[", "]"));

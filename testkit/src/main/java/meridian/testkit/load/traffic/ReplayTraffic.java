@@ -9,13 +9,15 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
 
 /// Transfers from a CSV file with the columns `at_ms,id,from,to,amount`.
 public final class ReplayTraffic implements Traffic {
-    private static final List<String> COLUMNS = List.of("at_ms", "id", "from", "to", "amount");
+    private static final Columns COLUMNS =
+            Columns.needing("at_ms", "id", "from", "to", "amount").allowing("currency");
     private static final Pattern MILLIS = Pattern.compile("[0-9]{1,9}(\\.[0-9]+)?");
 
     private record Row(long dueNanos, long idHigh, long idLow, long from, long to, long amount) {}
@@ -26,8 +28,9 @@ public final class ReplayTraffic implements Traffic {
     public ReplayTraffic(Path file, Spellings spellings, long limitNanos) throws IOException {
         spellings.banks().forEach(_ -> byBank.add(new ArrayList<>()));
         var points = new Points();
-        CsvInput.read(file, COLUMNS, cells -> {
+        CsvInput.read(file, COLUMNS.summing("amount", spellings::balance, false), cells -> {
             points.see(cells);
+            if (!spellings.isOurCurrency(cells.text("currency"))) throw cells.failure("not in " + spellings.currency());
             UUID id = cells.get("id", Spellings::id);
             var row = new Row(
                     cells.get("at_ms", ReplayTraffic::nanos),

@@ -1,0 +1,107 @@
+package meridian.cli.payment;
+
+import com.google.auto.service.AutoService;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import meridian.cli.Causes;
+import meridian.cli.CommandFailure;
+import meridian.cli.Subcommand;
+import meridian.cli.Terminal;
+import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Seal;
+import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.json.Json;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.proof.Verified;
+import meridian.protocol.roster.Roster;
+import meridian.transport.process.SettingsFile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@AutoService(Subcommand.class)
+@Command(
+        name = "verify-message",
+        description =
+                "Check offline that a receipt paid one transaction of a pacs.008, with its date, parties and text.")
+public final class VerifyMessageCommand implements Subcommand {
+    @Parameters(paramLabel = "FILE", description = "The pacs.008.")
+    Path file = Path.of("");
+
+    @Option(names = "--receipt", required = true, paramLabel = "R", description = "The transfer's receipt.")
+    Path receiptFile = Path.of("");
+
+    @Option(names = "--salt", required = true, paramLabel = "HEX", description = "AcctSvcrRef in the payer's pacs.002.")
+    String salt = "";
+
+    @Option(names = "--genesis", required = true, paramLabel = "G", description = "The ledger's genesis.json.")
+    Path genesisFile = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        if (!salt.matches("\\p{XDigit}{" + 2 * Seal.SALT_BYTES + "}")) {
+            throw new CommandFailure("--salt is " + 2 * Seal.SALT_BYTES + " hexadecimal digits");
+        }
+        Genesis genesis = SettingsFile.readGenesis(genesisFile);
+        Roster roster = SettingsFile.readRosterBeside(genesisFile, genesis).roster();
+        Verified<Receipt> receipt = verifiedReceipt(genesis);
+        if (!(receipt.value().operation() instanceof Operation.Transfer transfer)
+                || receipt.value().outcome() != Outcome.APPLIED) {
+            throw new CommandFailure("no payment was made: " + receipt.statement());
+        }
+        Payment payment = sealedBy(
+                transfer, TransferXml.read(file, genesisFile, genesis, roster).payments());
+        // The payer's bank made the seal, and could have put it on any transfer.
+        Instruction read = payment.instruction();
+        if (read.amount() != transfer.amount()
+                || differ(read.from(), transfer.from())
+                || differ(read.to(), transfer.to())) {
+            throw new CommandFailure("the message has another amount or other accounts: " + receipt.statement());
+        }
+        Terminal.out().println("transaction " + read.id() + " is as the payer's bank sent it: " + receipt.statement());
+        if (read.from() == null) noteUnlisted(payment.transaction().debtor().describe());
+        if (read.to() == null) noteUnlisted(payment.transaction().creditor().describe());
+        return 0;
+    }
+
+    private Verified<Receipt> verifiedReceipt(Genesis genesis) throws IOException {
+        byte[] json = VerifyCommand.read(receiptFile);
+        try {
+            return Receipt.verify(Json.parse(json), genesis, Ed25519.SCHEME);
+        } catch (RuntimeException e) {
+            throw new CommandFailure(receiptFile + " proves nothing: " + Causes.describe(e), e);
+        }
+    }
+
+    private Payment sealedBy(Operation.Transfer transfer, List<Payment> payments) {
+        List<Payment> withId = payments.stream()
+                .filter(payment -> payment.instruction().id().equals(transfer.id()))
+                .toList();
+        if (withId.isEmpty()) throw new CommandFailure(file + " has no transaction with the id " + transfer.id());
+        if (transfer.reference().isEmpty())
+            throw new CommandFailure("the transfer has no reference, so it binds no message");
+        return withId.stream()
+                .filter(payment -> Seal.binds(
+                        transfer.reference(),
+                        HexFormat.of().parseHex(salt),
+                        payment.instruction().content()))
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure("this is not the transaction that was paid, or not its salt"));
+    }
+
+    private static boolean differ(@Nullable AccountId read, AccountId paid) {
+        return read != null && !read.equals(paid);
+    }
+
+    private static void noteUnlisted(String party) {
+        Terminal.note(party + " is not in the directory beside the genesis; check that it is the receipt's account");
+    }
+}

@@ -1,0 +1,74 @@
+package meridian.cli.payment;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import meridian.cli.csv.Spellings;
+import meridian.gateway.json.OrderForm;
+import meridian.protocol.wire.MalformedException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TransferCsvTest {
+    private static final UUID ID = new UUID(1, 2);
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void everyFieldOfATransferOverHttpIsAColumn() throws IOException {
+        assertEquals(
+                new Order(ID, "B01-1", "B02-1", "5.00", 1700L, "beef", true),
+                read("B01-1,B02-1,5,1700,BEEF,TRUE/B01-1,B02-1,5,,,").order(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        B01-1,B02-1,5,,,true/B01-1,B09-1,5,,,/B01-1,B02-1,5,,,  | linked_invalid unknown_payee_bank null
+        B09-1,B02-1,5,,,true/B01-1,B02-1,5,,,/B01-1,B02-1,5,,,  | unknown_payer_bank linked_invalid null
+        B01-1,B02-1,5,,,true/B02-1,B01-1,5,,,false              | linked_invalid linked_invalid
+        B01-1,B02-1,5,,,/B01-1,B02-1,5,,,1/B01-1,B02-1,5,,,1    | null linked_unfinished linked_unfinished
+        """)
+    void aLinkedGroupIsSentWholeOrNotAtAll(String rows, String reasons) throws IOException {
+        Transfers read = read(rows);
+        assertEquals(
+                List.of(reasons.split(" ", -1)),
+                IntStream.range(0, read.size())
+                        .mapToObj(row -> String.valueOf(read.whyInvalid(row)))
+                        .toList());
+    }
+
+    @Test
+    void aGroupThatNoBatchHoldsIsInvalid() throws IOException {
+        assertEquals(
+                "linked_too_long",
+                read("B01-1,B02-1,5,,,1/".repeat(4096) + "B01-1,B02-1,5").whyInvalid(4096));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        B01-1,B02-1,5,1.8E+12,,   | deadline_ms '1.8E+12'
+        B01-1,B02-1,5,,Invoice 7, | reference 'Invoice 7'
+        B01-1,B02-1,5,,,maybe     | linked 'maybe'
+        """)
+    void aFieldThatCannotBeHonouredRefusesTheFileByName(String row, String expected) {
+        String message = String.valueOf(
+                assertThrows(MalformedException.class, () -> read(row)).getMessage());
+        assertTrue(message.contains(expected), message);
+    }
+
+    private Transfers read(String rows) throws IOException {
+        String text = String.join(",", OrderForm.TRANSFER.fields()) + ("/" + rows).replace("/", "\n" + ID + ",") + "\n";
+        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+        return TransferCsv.read(Files.writeString(dir.resolve("pay.csv"), text), spellings, false);
+    }
+}

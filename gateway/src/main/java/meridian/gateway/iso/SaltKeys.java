@@ -1,0 +1,41 @@
+package meridian.gateway.iso;
+
+import java.util.Arrays;
+import java.util.List;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import org.jspecify.annotations.Nullable;
+
+/// A bank's secrets for making salts. A salt follows from a secret and the content, so each of the bank's gateways
+/// seals a resend as the first attempt was sealed, and none has to store anything.
+public final class SaltKeys {
+    private record Key(int id, Hash secret) {
+        Seal seal(Hash content) {
+            Hash salt = Sha256.of("pacs.008-salt/1", out -> out.put(secret).put(content));
+            return Seal.of(id, Arrays.copyOf(salt.encoded(), Seal.SALT_BYTES), content);
+        }
+    }
+
+    private final List<Key> keys;
+
+    /// The first secret seals new transactions. The others only recognise resends.
+    public SaltKeys(List<Hash> secrets) {
+        keys = secrets.stream()
+                .map(secret ->
+                        new Key((int) (Sha256.of("pacs.008-key-id/1", secret).a() >>> Integer.SIZE), secret))
+                .toList();
+    }
+
+    Seal seal(Hash content) {
+        return keys.getFirst().seal(content);
+    }
+
+    /// Null if the bank sealed with a secret that is not here.
+    @Nullable
+    Seal sealWith(int keyId, Hash content) {
+        for (Key key : keys) {
+            if (key.id == keyId) return key.seal(content);
+        }
+        return null;
+    }
+}

@@ -1,0 +1,42 @@
+package meridian.gateway.iso;
+
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.OptionalInt;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Reference;
+
+/// Binds a transaction's content to its transfer. The reference is a tag, the id of the key that the salt came from,
+/// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a
+/// guess at the message without the salt.
+///
+/// @param salt in hexadecimal
+public record Seal(Reference reference, String salt) {
+    public static final int SALT_BYTES = 16;
+
+    private static final short TAG = 0x0801;
+    private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
+
+    static Seal of(int keyId, byte[] salt, Hash content) {
+        Hash hash = Sha256.of("pacs.008-seal/1", out -> out.raw(salt).put(content));
+        var bytes = ByteBuffer.allocate(Reference.MAX_BYTES).putShort(TAG).putInt(keyId);
+        bytes.put(hash.encoded(), 0, HASH_BYTES);
+        return new Seal(Reference.of(bytes.array()), HexFormat.of().formatHex(salt));
+    }
+
+    /// Whether a reference was made of this content and this salt.
+    public static boolean binds(Reference reference, byte[] salt, Hash content) {
+        OptionalInt keyId = keyIdOf(reference);
+        return keyId.isPresent()
+                && salt.length == SALT_BYTES
+                && of(keyId.getAsInt(), salt, content).reference.equals(reference);
+    }
+
+    /// Empty if the reference is no seal.
+    static OptionalInt keyIdOf(Reference reference) {
+        var bytes = ByteBuffer.wrap(reference.bytes());
+        boolean isSeal = bytes.remaining() == Reference.MAX_BYTES && bytes.getShort() == TAG;
+        return isSeal ? OptionalInt.of(bytes.getInt()) : OptionalInt.empty();
+    }
+}

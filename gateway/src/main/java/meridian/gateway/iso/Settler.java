@@ -1,0 +1,176 @@
+package meridian.gateway.iso;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import meridian.client.Answer;
+import meridian.client.Answers;
+import meridian.client.Reasons;
+import meridian.client.Status;
+import meridian.client.Turn;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.OperationsBuilder;
+import org.jspecify.annotations.Nullable;
+
+/// Settles transactions so that every final answer is certified, and is about the transaction that was sent.
+///
+/// A transfer carries its transaction's [Seal], so the gateway's index of ids replays a true resend by itself. A
+/// rejection is a certified cancel. Where the id turns out to be taken, the operation that took it is fetched from the
+/// ledger and shown to [Likeness], since the same transaction may have become another transfer at another time.
+///
+/// @param nanoTime the clock that timeouts run by
+/// @param executor runs the work that is too much for the gateway's loop
+public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Executor executor) {
+    /// Pending: the id was taken by an operation that never reached the ledger.
+    private static final String ID_FREED = "id_freed";
+
+    private static final String UNAVAILABLE = "unavailable";
+
+    /// An outcome never changes, so it matters not how fresh a read of it is.
+    private static final long ANY_HEIGHT = 1;
+
+    private static final int FETCHED_AT_ONCE = 256;
+
+    /// Which transactions with an obstacle are rejected. The rest are answered `invalid`, and keep their ids.
+    public enum Rejecting {
+        /// Also those that another directory or header would let through.
+        ALL,
+        PERMANENT;
+
+        private boolean covers(Obstacle obstacle) {
+            return obstacle.isPermanent() || (this == ALL && obstacle != Obstacle.NOT_YET_DUE);
+        }
+    }
+
+    /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
+    public CompletableFuture<List<Settlement>> settle(
+            List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Duration timeout) {
+        var attempt = new Attempt(this, instructions, rejecting, nanoTime.getAsLong() + timeout.toNanos());
+        return gateway.submit(attempt.operations(), turn, timeout).thenComposeAsync(attempt::answered, executor);
+    }
+
+    private static final class Attempt {
+        private final Settler settler;
+        private final Gateway gateway;
+        private final List<Instruction> instructions;
+        private final Rejecting rejecting;
+        private final long deadlineNanos;
+        private final String[] salts;
+        private final Settlement[] settlements;
+
+        Attempt(Settler settler, List<Instruction> instructions, Rejecting rejecting, long deadlineNanos) {
+            this.settler = settler;
+            this.gateway = settler.gateway;
+            this.instructions = instructions;
+            this.rejecting = rejecting;
+            this.deadlineNanos = deadlineNanos;
+            salts = new String[instructions.size()];
+            settlements = new Settlement[instructions.size()];
+        }
+
+        byte[] operations() {
+            var operations = new OperationsBuilder(gateway.bank(), 2 * instructions.size());
+            for (int i = 0; i < instructions.size(); i++) {
+                Instruction next = instructions.get(i);
+                if (next.obstacle() == null) {
+                    Seal seal = settler.keys.seal(next.content());
+                    salts[i] = seal.salt();
+                    operations.add(new Operation.Transfer(
+                            next.id(),
+                            requireNonNull(next.from()),
+                            requireNonNull(next.to()),
+                            next.amount(),
+                            next.deadlineMs(),
+                            seal.reference(),
+                            false));
+                } else if (isSubmitted(next)) {
+                    operations.add(new Operation.Cancel(next.id()));
+                }
+            }
+            return operations.packed();
+        }
+
+        CompletableFuture<List<Settlement>> answered(Answers answers) {
+            var inDoubt = new ArrayList<Integer>();
+            for (int i = 0, position = 0; i < instructions.size(); i++) {
+                Answer answer = isSubmitted(instructions.get(i)) ? answers.get(position++) : null;
+                boolean isTransfer = instructions.get(i).obstacle() == null;
+                if (answer == null || answer.status() == Status.CONFLICT) inDoubt.add(i);
+                else if (!isExecuted(answer)) settlements[i] = new Settlement(answer, "");
+                else if (isTransfer) settlements[i] = new Settlement(answer, salts[i]);
+                else inDoubt.add(i);
+            }
+            return resolve(inDoubt, 0).thenApply(_ -> Arrays.asList(settlements));
+        }
+
+        private CompletableFuture<Void> resolve(List<Integer> inDoubt, int first) {
+            if (first >= inDoubt.size()) return CompletableFuture.allOf();
+            CompletableFuture<?>[] some =
+                    inDoubt.subList(first, Math.min(first + FETCHED_AT_ONCE, inDoubt.size())).stream()
+                            .map(i -> consultLedger(instructions.get(i))
+                                    .exceptionally(Attempt::unavailable)
+                                    .thenAccept(found -> settlements[i] = found))
+                            .toArray(CompletableFuture<?>[]::new);
+            return CompletableFuture.allOf(some)
+                    .thenComposeAsync(_ -> resolve(inDoubt, first + FETCHED_AT_ONCE), settler.executor);
+        }
+
+        /// An operation that only waits at this gateway can still be lost, so it makes no duplicate until it is
+        /// certified.
+        private CompletableFuture<Settlement> consultLedger(Instruction instruction) {
+            return gateway.lookup(instruction.id(), ANY_HEIGHT, timeLeft()).thenCompose(found -> {
+                Answer owner = found.answer();
+                if (owner == null) return completedFuture(unused(instruction));
+                if (isExecuted(owner)) {
+                    return gateway.receiptAt(owner.height(), owner.index(), timeLeft())
+                            .thenApplyAsync(
+                                    receipt -> Likeness.judge(instruction, receipt.operation(), owner, settler.keys),
+                                    settler.executor);
+                }
+                if (owner.status().isCertified() || owner.reason().equals(Reasons.NOT_THE_WRITER)) {
+                    return completedFuture(new Settlement(owner, ""));
+                }
+                if (timeLeft().isZero()) return completedFuture(pending(Reasons.TIMEOUT));
+                return gateway.certifiedHeight(found.asOf() + 1, timeLeft())
+                        .thenCompose(_ -> consultLedger(instruction));
+            });
+        }
+
+        private Settlement unused(Instruction instruction) {
+            if (isSubmitted(instruction)) return pending(ID_FREED);
+            return Settlement.uncertified(
+                    Status.INVALID, requireNonNull(instruction.obstacle()).label());
+        }
+
+        private boolean isSubmitted(Instruction instruction) {
+            Obstacle obstacle = instruction.obstacle();
+            return obstacle == null || rejecting.covers(obstacle);
+        }
+
+        private Duration timeLeft() {
+            return Duration.ofNanos(Math.max(0, deadlineNanos - settler.nanoTime.getAsLong()));
+        }
+
+        private static boolean isExecuted(Answer answer) {
+            return answer.status() == Status.APPLIED || answer.status() == Status.DECLINED;
+        }
+
+        private static Settlement unavailable(Throwable failure) {
+            if (failure.getCause() instanceof UnavailableException) return pending(UNAVAILABLE);
+            throw new IllegalStateException("the owner of an id could not be read", failure);
+        }
+
+        private static Settlement pending(String reason) {
+            return Settlement.uncertified(Status.PENDING, reason);
+        }
+    }
+}

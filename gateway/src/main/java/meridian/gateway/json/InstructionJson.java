@@ -1,0 +1,124 @@
+package meridian.gateway.json;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Obstacle;
+import meridian.gateway.iso.Settlement;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Amount;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/// An array of pacs.008 transactions that the caller has already put into the ledger's terms, as `submit` does
+/// with a file that is too large for one request or has several banks' payments.
+public final class InstructionJson {
+    private static final List<String> FIELDS =
+            List.of("id", "content", "from", "to", "amount", "deadline_ms", "obstacle");
+
+    private InstructionJson() {}
+
+    /// Reads a body, and throws [Invalid] if any element is wrong.
+    public static List<Instruction> read(byte[] body, Vocabulary words) {
+        try (JsonParser parser = JsonMapper.shared().createParser(body)) {
+            if (parser.nextToken() != JsonToken.START_ARRAY) throw new Invalid("malformed_json", "expected an array");
+            var instructions = new ArrayList<Instruction>();
+            var fields = new Fields(FIELDS);
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                if (instructions.size() == Orders.MAX_ELEMENTS) {
+                    throw new Invalid(413, "too_many_elements", "at most " + Orders.MAX_ELEMENTS + " elements");
+                }
+                fields.read(parser);
+                fields.requireWellFormed();
+                instructions.add(instruction(fields, words));
+            }
+            if (parser.nextToken() != null) throw new Invalid("malformed_json", "there is more after the JSON value");
+            return instructions;
+        } catch (JacksonException e) {
+            throw new Invalid("malformed_json", "the body is not JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    /// An ordinary outcome for each, with its `salt` if it has one.
+    public static void writeOutcomes(JsonGenerator json, List<Instruction> instructions, List<Settlement> settlements) {
+        json.writeStartArray();
+        for (int i = 0; i < settlements.size(); i++) {
+            Settlement settlement = settlements.get(i);
+            json.writeStartObject();
+            OutcomeJson.writeFields(json, instructions.get(i).id().toString(), settlement.answer());
+            if (!settlement.salt().isEmpty()) json.writeStringProperty("salt", settlement.salt());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    /// Passes on the salt of each outcome, or an empty string.
+    public static void readSalts(byte[] outcomes, Consumer<String> salts) {
+        try (JsonParser json = JsonMapper.shared().createParser(outcomes)) {
+            String salt = "";
+            for (JsonToken token; (token = json.nextToken()) != null; ) {
+                if (token == JsonToken.START_OBJECT) salt = "";
+                else if (token == JsonToken.END_OBJECT) salts.accept(salt);
+                else if (token == JsonToken.VALUE_STRING && "salt".equals(json.currentName())) salt = json.getString();
+            }
+        }
+    }
+
+    public static void write(
+            JsonGenerator json, Instruction instruction, Function<AccountId, String> names, int decimals) {
+        json.writeStartObject();
+        json.writeStringProperty("id", instruction.id().toString());
+        json.writeStringProperty("content", instruction.content().toString());
+        if (instruction.from() != null) json.writeStringProperty("from", names.apply(instruction.from()));
+        if (instruction.to() != null) json.writeStringProperty("to", names.apply(instruction.to()));
+        if (instruction.amount() > 0) json.writeStringProperty("amount", Amount.format(instruction.amount(), decimals));
+        if (instruction.deadlineMs() != Operation.NO_DEADLINE) {
+            json.writeNumberProperty("deadline_ms", instruction.deadlineMs());
+        }
+        if (instruction.obstacle() != null)
+            json.writeStringProperty("obstacle", instruction.obstacle().label());
+        json.writeEndObject();
+    }
+
+    private static Instruction instruction(Fields fields, Vocabulary words) {
+        Obstacle obstacle = obstacle(fields);
+        boolean isWhole = obstacle == null;
+        AccountId from = isWhole || fields.has("from") ? words.ownAccount(fields.text("from")) : null;
+        AccountId to = isWhole || fields.has("to") ? words.account(fields.text("to")) : null;
+        return new Instruction(
+                Vocabulary.id(fields.text("id")),
+                content(fields.text("content")),
+                from,
+                to,
+                isWhole || fields.has("amount") ? words.amount(fields.text("amount")) : 0,
+                fields.has("deadline_ms") ? fields.number("deadline_ms") : Operation.NO_DEADLINE,
+                obstacle);
+    }
+
+    private static Hash content(String hex) {
+        try {
+            return Hash.fromHex(hex);
+        } catch (MalformedException _) {
+            throw new Invalid("wrong_type", "'content' is 32 bytes in hexadecimal");
+        }
+    }
+
+    private static @Nullable Obstacle obstacle(Fields fields) {
+        if (!fields.has("obstacle")) return null;
+        String label = fields.text("obstacle");
+        return Arrays.stream(Obstacle.values())
+                .filter(obstacle -> obstacle.label().equals(label))
+                .findFirst()
+                .orElseThrow(() -> new Invalid("wrong_type", "'" + label + "' is not an obstacle"));
+    }
+}

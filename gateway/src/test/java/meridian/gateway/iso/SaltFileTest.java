@@ -1,0 +1,60 @@
+package meridian.gateway.iso;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import meridian.client.Answer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
+import meridian.transport.process.KeyFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SaltFileTest {
+    private static final Hash CONTENT = new Hash(1, 2, 3, 4);
+
+    @Test
+    void gatewaysThatShareAPaymentKeySealAlikeAlsoAfterItIsReplaced(@TempDir Path writer, @TempDir Path spare)
+            throws IOException {
+        Path key = newKeyIn(writer);
+        Seal seal = SaltFile.open("B01", key).seal(CONTENT);
+        assertEquals(
+                seal,
+                SaltFile.open("B01", Files.copy(key, spare.resolve("key"))).seal(CONTENT));
+        assertEquals(seal, SaltFile.open("B01", newKeyIn(writer)).seal(CONTENT));
+        assertNotEquals(seal, SaltFile.open("B02", key).seal(CONTENT));
+    }
+
+    @Test
+    void aGatewayThatLacksTheSecretSaysSoAndRejectsNothing(@TempDir Path old, @TempDir Path fresh) throws IOException {
+        var from = new AccountId(0, 1);
+        var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null);
+        Seal seal = SaltFile.open("B01", newKeyIn(old)).seal(CONTENT);
+        var stored = new Operation.Transfer(sent.id(), from, from, 5, Operation.NO_DEADLINE, seal.reference(), false);
+        var applied = Answer.certified(Outcome.APPLIED, 7, 0, true);
+        Path key = newKeyIn(fresh);
+        assertEquals(
+                "pending (salt_key_missing)",
+                Likeness.judge(sent, stored, applied, SaltFile.open("B01", key))
+                        .answer()
+                        .describe());
+
+        Files.write(fresh.resolve("B01.salt"), Files.readAllBytes(old.resolve("B01.salt")), StandardOpenOption.APPEND);
+        assertEquals(
+                new Settlement(applied, seal.salt()), Likeness.judge(sent, stored, applied, SaltFile.open("B01", key)));
+    }
+
+    private static Path newKeyIn(Path folder) throws IOException {
+        Path key = folder.resolve("key");
+        Files.deleteIfExists(key);
+        KeyFile.create(key);
+        return key;
+    }
+}
