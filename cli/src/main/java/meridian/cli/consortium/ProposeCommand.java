@@ -44,7 +44,7 @@ public final class ProposeCommand extends CommandGroup {
         draft.write(new Change.SuspendBank(bank, true));
     }
 
-    @Command(description = "End a bank's suspension.")
+    @Command(description = "End a bank's suspension, or restore its allowance of epochs.")
     void reinstate(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException {
         draft.write(new Change.SuspendBank(bank, false));
     }

@@ -26,12 +26,30 @@ record Deadlines(SortedMap<String, Long> byName) implements Writable {
         return new Deadlines(kept);
     }
 
+    Deadlines without(String name) {
+        var kept = new TreeMap<>(byName);
+        kept.remove(name);
+        return new Deadlines(kept);
+    }
+
     /// Takes one use from an allowance of `burst` uses that regains one each `refill`. The deadline is when it is
     /// full again.
     Deadlines spend(String allowance, int burst, long refill, long now) {
-        long fullAt = Math.max(now, byName.getOrDefault(allowance, now)) + refill;
-        require(fullAt - now <= burst * refill, "too many " + allowance + " in a short time: try again later");
-        return with(allowance, fullAt, now);
+        require(allows(allowance, burst, refill, now), "too many " + allowance + " in a short time: try again later");
+        return charge(allowance, refill, now);
+    }
+
+    boolean allows(String allowance, int burst, long refill, long now) {
+        return fullAt(allowance, now) + refill - now <= burst * refill;
+    }
+
+    /// Takes one use, as a debt if none is left.
+    Deadlines charge(String allowance, long refill, long now) {
+        return with(allowance, fullAt(allowance, now) + refill, now);
+    }
+
+    private long fullAt(String allowance, long now) {
+        return Math.max(now, byName.getOrDefault(allowance, now));
     }
 
     static Deadlines read(Reader in) {

@@ -9,6 +9,7 @@ import meridian.protocol.act.Moment;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 
@@ -19,11 +20,11 @@ final class Draft {
     final long view;
     Roster roster;
     List<Member> answerable;
+    Deadlines allowances;
     Deadlines executed;
     RulesVersion rules;
 
     private final List<Enactment> enactments;
-    private Deadlines allowances;
 
     Draft(SigningDomain domain, Roster roster, Records records, Moment now, long view) {
         this.domain = domain;
@@ -39,6 +40,20 @@ final class Draft {
 
     void spend(String allowance, int burst, long refillTicks) {
         allowances = allowances.spend(allowance, burst, refillTicks, now.ticks());
+    }
+
+    /// Whether version 2 of the rules, or a later one, holds at this block.
+    boolean hasVersion2() {
+        return rules.at(now.height()) >= 2;
+    }
+
+    /// Nothing is charged under version 1, so there it is never used up.
+    EpochAllowance epochAllowance() {
+        return new EpochAllowance(allowances, now.ticks());
+    }
+
+    void chargeEpochTo(Bank bank) {
+        if (hasVersion2()) allowances = epochAllowance().chargedTo(bank);
     }
 
     LostSeats lostSeats() {
@@ -58,15 +73,17 @@ final class Draft {
     /// Only the keys of `changed` become answerable, so the case of a convicted member that still sits stays closed.
     void seat(List<Node> changed, Committee next) {
         roster = roster.with(changed, next);
-        answerable = Stream.concat(answerable.stream(), changed.stream().map(roster::memberFor))
-                .distinct()
-                .toList();
+        List<Member> seated = changed.stream().map(roster::memberFor).toList();
+        // Version 2 forgets the oldest keys, so one that sits again must count as new.
+        var earlier = answerable.stream().filter(member -> !(hasVersion2() && seated.contains(member)));
+        answerable = Stream.concat(earlier, seated.stream()).distinct().toList();
     }
 
     MembershipState enact(Enactment.Deed deed) {
         var latest = Stream.concat(enactments.stream(), Stream.of(new Enactment(now, deed)))
                 .skip(Math.max(0, enactments.size() + 1 - Records.MAX_ENACTMENTS))
                 .toList();
-        return new MembershipState(domain, roster, new Records(answerable, allowances, executed, rules, latest));
+        var records = new Records(answerable, allowances, executed, rules, latest);
+        return new MembershipState(domain, roster, hasVersion2() ? records.bounded(roster.committee()) : records);
     }
 }

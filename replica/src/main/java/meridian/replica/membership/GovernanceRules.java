@@ -23,6 +23,13 @@ final class GovernanceRules {
     private static final int OWN_ACT_BURST = 32;
     private static final long OWN_ACT_REFILL_TICKS = 60_000;
 
+    /// An executed proposal is remembered for up to a day, so the banks' own acts are rationed by the day too: this
+    /// many among all banks, within the bounds below for each.
+    private static final int OWN_ACTS_A_DAY = 8192;
+
+    private static final int FEWEST_OWN_ACTS_A_DAY = OWN_ACTS_A_DAY / Roster.MAX_BANKS;
+    private static final int MOST_OWN_ACTS_A_DAY = 64;
+
     private GovernanceRules() {}
 
     static Enactment.Deed govern(Draft draft, Act.Governance act) {
@@ -35,18 +42,32 @@ final class GovernanceRules {
                 proposal.expiresMillis() - draft.now.timeMillis() <= maxLife.toMillis(),
                 "the proposal must expire within " + maxLife.toHours() + " hours");
         draft.executed = draft.executed.with(id, proposal.expiresMillis(), draft.now.timeMillis());
+        if (draft.hasVersion2()) {
+            // A full allowance and a day's refill make two days' ration. The room above that is the consortium's.
+            int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : Records.MAX_EXECUTED;
+            require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
+        }
         draft.roster = changed(draft, proposal.change());
         return new Enactment.Governed(proposal, act.approvals().size());
     }
 
+    private static boolean isOwn(Act.Governance act) {
+        return act.proposal().change() instanceof Change.Own && act.approvals().size() == 1;
+    }
+
     /// Returns how long a proposal with this authority may live.
     private static Duration authorise(Draft draft, Act.Governance act) {
-        if (act.proposal().change() instanceof Change.Own own && act.approvals().size() == 1) {
+        if (isOwn(act) && act.proposal().change() instanceof Change.Own own) {
             String owner = own.owner(draft.roster);
             Approval approval = act.approvals().getFirst();
             require(approval.bank().equals(owner), "only " + owner + " can do that alone");
             approval.check(act.proposal(), draft.roster, draft.domain);
             draft.spend("acts of " + owner, OWN_ACT_BURST, OWN_ACT_REFILL_TICKS);
+            if (draft.hasVersion2()) {
+                int ration = Math.clamp(
+                        OWN_ACTS_A_DAY / draft.roster.banks().size(), FEWEST_OWN_ACTS_A_DAY, MOST_OWN_ACTS_A_DAY);
+                draft.spend("daily acts of " + owner, ration, Proposal.MAX_LIFE_OF_OWN_ACT.toMillis() / ration);
+            }
             return Proposal.MAX_LIFE_OF_OWN_ACT;
         }
         // No majority may give itself a key that spends another bank's money under the name of a rotation.
@@ -63,7 +84,7 @@ final class GovernanceRules {
             case Change.AdmitBank(var bank) ->
                 withBank(draft, roster, bank, roster.banks().size());
             case Change.ReadmitBank(var bank) -> readmitted(draft, bank);
-            case Change.SuspendBank(var name, var suspended) -> suspended(roster, roster.requireBank(name), suspended);
+            case Change.SuspendBank(var name, var suspended) -> suspended(draft, roster.requireBank(name), suspended);
             case Change.AddNode(var bank, var node) ->
                 withNode(draft, roster, node, roster.requireBank(bank).index());
             case Change.RemoveNode(var node) -> roster.without(roster.requireNode(node));
@@ -115,7 +136,13 @@ final class GovernanceRules {
         return withBank(draft, cleared, bank, index);
     }
 
-    private static Roster suspended(Roster roster, Bank bank, boolean suspended) {
+    /// Reinstating a bank also restores an allowance of epochs that it has used up, suspended or not.
+    private static Roster suspended(Draft draft, Bank bank, boolean suspended) {
+        Roster roster = draft.roster;
+        if (!suspended && draft.epochAllowance().isUsedUp(bank)) {
+            draft.allowances = draft.epochAllowance().restoredTo(bank);
+            if (!bank.suspended()) return roster;
+        }
         require(
                 bank.suspended() != suspended,
                 bank.name() + (suspended ? " is already suspended" : " is not suspended"));

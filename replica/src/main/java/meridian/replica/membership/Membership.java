@@ -185,7 +185,7 @@ public final class Membership implements Part {
         long step = ticksWanting++ % TICKS_PER_ROUND;
         if (step == 0) attest(now, complaints, membersAndCandidates(now.roster()));
         if (step != TICKS_PER_ROUND - 1) return;
-        List<String> ready = planner.readyStandbys(now.roster(), now.next());
+        List<String> ready = planner.readyStandbys(leaving, now.state(), now.next());
         publish(new SeatReport(
                 complaints, ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(), ready, watch.lagMillis()));
         offerSwap(now, SwapPlanner.replacements(leaving, ready, now.state(), now.next()));

@@ -1,5 +1,6 @@
 package meridian.replica.membership;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.ArrayList;
@@ -22,8 +23,7 @@ import meridian.protocol.wire.MalformedException;
 
 /// The rules for acts that change who votes: swaps, fresh voting keys, convictions and restarts.
 final class SeatRules {
-    /// A member ends the epoch with each new key, so a liar must not be able to do so at will. One that runs out
-    /// cannot vote, and loses its seat for absence.
+    /// For any node. A member's new key also ends the epoch, and so draws on its bank's [EpochAllowance].
     private static final int KEY_BURST = 4;
 
     private static final long KEY_REFILL_TICKS = 30_000;
@@ -31,22 +31,23 @@ final class SeatRules {
     private SeatRules() {}
 
     /// A standby of a bank with no seat takes one if (1) it and 2f other members of the new committee freshly attest
-    /// that they are ready, and (2) the leaving member may no longer hold a seat, or 2f+1 others complain of it.
-    static Enactment.Deed swap(Draft draft, Act.Swap swap) {
+    /// that they are ready, and (2) the leaving member may no longer hold a seat, or enough others complain of it.
+    static Enactment.Deed swap(Draft draft, Act.Swap offered) {
         Roster roster = draft.roster;
-        Node leaving = roster.requireNode(swap.leaving());
-        Node joining = roster.requireNode(swap.joining());
+        Node leaving = roster.requireNode(offered.leaving());
+        Node joining = roster.requireNode(offered.joining());
         require(roster.isSeated(leaving.name()), leaving.name() + " holds no seat");
         require(
                 roster.isCandidate(joining),
                 joining.name() + " is not a standby of a bank in good standing with no seat");
-        requireReadyQuorum(roster, swap);
+        require(
+                draft.epochAllowance().allows(new Move(leaving.name(), joining.name()), roster),
+                "the bank of " + joining.name() + " has ended too many epochs to take a seat");
+        requireSupport(draft, offered);
+        Act.Swap swap = withValidAttestations(draft, offered);
         Complaint complaint = roster.mayHoldSeat(leaving) ? upheldComplaint(draft, swap) : null;
-        for (Attestation.Signed signed : swap.attestations()) {
-            require(
-                    signed.holds(roster, draft.now, draft.domain),
-                    "the attestation of " + signed.statement().node() + " is stale or forged");
-        }
+        if (complaint == null || complaint.reason() != Complaint.Reason.CROWDED)
+            draft.chargeEpochTo(roster.bank(leaving.bank()));
         draft.reseat(leaving.name(), joining);
         return new Enactment.Swapped(leaving.name(), joining.name(), complaint);
     }
@@ -56,7 +57,15 @@ final class SeatRules {
         Node node = draft.roster.requireNode(request.node());
         require(request.replaced().equals(node.votingKey()), "the key that it replaces is not in force");
         require(!request.replaced().equals(request.fresh().key()), "the key is not new");
-        require(!draft.roster.bank(node.bank()).barred(), "the bank of " + node.name() + " is barred");
+        Bank bank = draft.roster.bank(node.bank());
+        require(!bank.barred(), "the bank of " + node.name() + " is barred");
+        require(!(bank.suspended() && draft.hasVersion2()), "the bank of " + node.name() + " is suspended");
+        if (draft.roster.isSeated(node.name())) {
+            require(
+                    !draft.epochAllowance().isUsedUp(bank),
+                    "the bank of " + node.name() + " has ended too many epochs");
+            draft.chargeEpochTo(bank);
+        }
         draft.spend("voting keys of " + node.name(), KEY_BURST, KEY_REFILL_TICKS);
         require(
                 draft.domain.verify(node.identityKey(), request, act.signature()),
@@ -67,7 +76,7 @@ final class SeatRules {
         return new Enactment.Rekeyed(node.name(), fresh);
     }
 
-    /// Any key that ever held a seat answers for what it signed, once. Its node keeps a seat until a swap takes it,
+    /// A key that has held a seat answers for what it signed, once. Its node keeps a seat until a swap takes it,
     /// so the quorum never shrinks.
     static Enactment.Deed convict(Draft draft, Act.Conviction act) {
         Member culprit = draft.answerable.stream()
@@ -107,6 +116,32 @@ final class SeatRules {
         return new Enactment.Restarted(nodes.stream().map(Node::name).toList());
     }
 
+    /// A liar can void its own attestation at any moment, by changing its identity key. So from version 2 one that does
+    /// not hold is left out, and the swap stands if the others suffice.
+    private static Act.Swap withValidAttestations(Draft draft, Act.Swap swap) {
+        var byValidity = swap.attestations().stream()
+                .collect(partitioningBy(signed -> signed.holds(draft.roster, draft.now, draft.domain)));
+        List<Attestation.Signed> invalid = byValidity.getOrDefault(false, List.of());
+        if (invalid.isEmpty()) return swap;
+        String refusal = "the attestation of " + invalid.getFirst().statement().node() + " is stale or forged";
+        require(draft.hasVersion2(), refusal);
+        var rest = new Act.Swap(swap.leaving(), swap.joining(), byValidity.getOrDefault(true, List.of()));
+        try {
+            requireSupport(draft, rest);
+        } catch (MalformedException e) {
+            throw new MalformedException(refusal + ", and without it " + e.getMessage());
+        }
+        return rest;
+    }
+
+    /// Takes the attestations at their word, and so checks no signature.
+    private static void requireSupport(Draft draft, Act.Swap swap) {
+        requireReadyQuorum(draft.roster, swap);
+        if (draft.roster.mayHoldSeat(draft.roster.requireNode(swap.leaving()))) {
+            var _ = upheldReason(draft, swap);
+        }
+    }
+
     private static void requireReadyQuorum(Roster roster, Act.Swap swap) {
         var ready = new TreeSet<String>();
         for (Attestation.Signed signed : swap.attestations()) {
@@ -121,7 +156,7 @@ final class SeatRules {
 
     private static Complaint upheldComplaint(Draft draft, Act.Swap swap) {
         Committee committee = draft.roster.committee();
-        Complaint.Reason reason = upheldReason(draft.roster, swap);
+        Complaint.Reason reason = upheldReason(draft, swap);
         Parameters parameters = draft.roster.parameters();
         long swapTicks = parameters.get(Parameter.SILENCE_MILLIS) / 2;
         switch (reason) {
@@ -135,19 +170,23 @@ final class SeatRules {
         return new Complaint(swap.leaving(), reason);
     }
 
-    /// A fault needs 2f+1 complaints of faults. Its reason is the middle one of the 2f+1 most severe, which lies
-    /// between
-    /// two honest ones, so liars can make neither slowness urgent nor a crash slow.
-    private static Complaint.Reason upheldReason(Roster roster, Act.Swap swap) {
+    /// Version 2 needs 2f complaints, and version 1 one more. 2f members must attest beside the standby, so liars
+    /// whose attestations are not needed cannot keep a dead member seated by withholding complaints.
+    ///
+    /// The reason is the (f+1)th most severe. An honest member gave one as severe, so liars cannot make slowness
+    /// urgent.
+    private static Complaint.Reason upheldReason(Draft draft, Act.Swap swap) {
+        Roster roster = draft.roster;
         Committee committee = roster.committee();
+        int needed = draft.hasVersion2() ? Math.max(1, 2 * committee.faults()) : committee.quorum();
         List<Complaint.Reason> reasons = swap.attestations().stream()
                 .map(Attestation.Signed::statement)
                 .filter(attestation -> roster.isSeated(attestation.node()))
                 .flatMap(attestation -> attestation.complaintAbout(swap.leaving()).stream())
                 .sorted()
-                .limit(committee.quorum())
+                .limit(needed)
                 .toList();
-        require(reasons.size() == committee.quorum(), "fewer than 2f+1 members complain of " + swap.leaving());
+        require(reasons.size() == needed, "fewer than " + needed + " members complain of " + swap.leaving());
         return reasons.getLast() == Complaint.Reason.CROWDED ? reasons.getLast() : reasons.get(committee.faults());
     }
 

@@ -12,6 +12,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.SigningDomain;
@@ -41,26 +43,42 @@ final class SwapPlanner {
         readySince.clear();
     }
 
-    /// The standbys that could take a seat now.
-    List<String> readyStandbys(Roster roster, Moment now) {
+    /// The standbys that could take one of these members' seats now.
+    List<String> readyStandbys(List<String> leaving, MembershipState state, Moment now) {
+        Roster roster = state.roster();
         return roster.nodes().stream()
                 .filter(node -> roster.isCandidate(node)
+                        && !leaving.isEmpty()
                         && validAttestationOf(node.name(), roster, now).isPresent())
                 .map(Node::name)
                 .toList();
     }
 
-    /// The best of these standbys for each member's seat: not on probation, then the one that spreads the seats best,
-    /// then the one that has not lost a seat for longest. So one that says it is ready and then does nothing is
-    /// not chosen again at once.
+    /// The best of these standbys for each member's seat: one that has not just voided its attestation, then
+    /// one not on probation, then the one that spreads the seats best, then the one that has not lost a seat
+    /// for longest. So one that says it is ready and then spoils the swap, or does nothing, is not chosen
+    /// again at once.
     static List<Move> replacements(List<String> leaving, List<String> standbys, MembershipState state, Moment now) {
         LostSeats lost = state.lostSeats(now);
-        var best = Comparator.<Move, Boolean>comparing(move -> lost.isOnProbation(move.joining()))
+        var best = Comparator.<Move, Boolean>comparing(move -> hasJustChanged(move.joining(), state, now))
+                .thenComparing(move -> lost.isOnProbation(move.joining()))
                 .thenComparing(new Seating(state.roster())::after)
                 .thenComparingLong(move -> lost.lastHeightOf(move.joining()));
         return leaving.stream()
                 .flatMap(member -> standbys.stream().map(standby -> new Move(member, standby)).min(best).stream())
                 .toList();
+    }
+
+    private static boolean hasJustChanged(String node, MembershipState state, Moment now) {
+        return state.enactments().reversed().stream()
+                .takeWhile(enactment -> now.ticks() - enactment.at().ticks() <= Attestation.FRESH_TICKS)
+                .anyMatch(enactment -> switch (enactment.deed()) {
+                    case Enactment.Rekeyed rekeyed -> rekeyed.node().equals(node);
+                    case Enactment.Governed governed ->
+                        governed.proposal().change() instanceof Change.OfOwnNode change
+                                && change.node().equals(node);
+                    default -> false;
+                });
     }
 
     /// The moves that would spread the seats better, whether or not their standbys are ready.

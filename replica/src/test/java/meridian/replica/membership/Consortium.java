@@ -72,6 +72,31 @@ final class Consortium {
         state = MembershipState.of(genesis, SCHEME);
     }
 
+    /// Puts the ledger under version 1 of the rules, as one that the first release founded.
+    Consortium underVersion1() {
+        return remembering(new Records(
+                roster().committee().members(), Deadlines.NONE, Deadlines.NONE, new RulesVersion(1, 1, 0), List.of()));
+    }
+
+    Consortium remembering(Records records) {
+        state = new MembershipState(domain, roster(), records);
+        return this;
+    }
+
+    Records records() {
+        return Reader.decode(state.encoded(), in -> {
+            Roster.read(in);
+            return Records.read(in);
+        });
+    }
+
+    /// Has the node take a new voting key, which it then attests with.
+    void rekey(String node) {
+        Signer fresh = newKey();
+        enact(newVotingKey(node, ProvenKey.of(fresh, node, domain), identity(node)));
+        voters.put(node, fresh);
+    }
+
     static String bank(int number) {
         return "B%02d".formatted(number);
     }
@@ -214,7 +239,7 @@ final class Consortium {
         assertFalse(execute(1, act));
     }
 
-    private Optional<String> refusalOf(Act act) {
+    Optional<String> refusalOf(Act act) {
         return state.refusalOf(act.toBytes(), new Moment(now.height() + 1, now.timeMillis()));
     }
 }

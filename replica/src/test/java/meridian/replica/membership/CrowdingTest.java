@@ -48,7 +48,7 @@ class CrowdingTest {
 
         assertEquals(new Move("node-10", "node-8"), reliefs().getFirst());
         ledger.assertRefused("no better spread", crowded("node-10", "node-12"));
-        ledger.assertRefused("fewer than 2f+1 members complain", ledger.swap("node-10", "node-8", 4, CROWDED));
+        ledger.assertRefused("fewer than 4 members complain", ledger.swap("node-10", "node-8", 3, CROWDED));
         ledger.enact(crowded("node-10", "node-8"));
         assertEquals(new Crowding(0, 0), Crowding.of(ledger.roster()));
         assertEquals(List.of(), reliefs());
@@ -76,7 +76,7 @@ class CrowdingTest {
     @Test
     void liarsCannotTurnComplaintsOfCrowdingIntoOnesThatNeedNoRelief() {
         var attestations = new ArrayList<>(crowded("node-1", "node-8").attestations());
-        for (int i = 0; i < 4; i++)
+        for (int i = 0; i < 3; i++)
             attestations.set(i, ledger.attest("node-" + (i + 2), new Complaint("node-1", SLOW)));
         ledger.assertRefused("no better spread", new Act.Swap("node-1", "node-8", attestations));
     }

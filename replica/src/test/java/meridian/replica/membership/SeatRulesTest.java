@@ -36,20 +36,76 @@ class SeatRulesTest {
     }
 
     @Test
-    void fewerThanAQuorumOfComplaintsEvictNobody() {
-        ledger.assertRefused("fewer than 2f+1 members complain", ledger.swap("node-1", "node-8", 4, SILENT));
+    void tooFewComplaintsEvictNobody() {
+        ledger.assertRefused("fewer than 4 members complain", ledger.swap("node-1", "node-8", 3, SILENT));
 
         var complaint = new Complaint("node-1", SILENT);
         var attestations =
-                new ArrayList<>(ledger.swap("node-1", "node-8", 4, SILENT).attestations());
+                new ArrayList<>(ledger.swap("node-1", "node-8", 3, SILENT).attestations());
         attestations.set(6, ledger.attest("node-8", complaint));
-        ledger.assertRefused("fewer than 2f+1 members complain", new Act.Swap("node-1", "node-8", attestations));
+        ledger.assertRefused("fewer than 4 members complain", new Act.Swap("node-1", "node-8", attestations));
         attestations.set(5, attestations.getFirst());
         ledger.assertRefused("attests twice", new Act.Swap("node-1", "node-8", attestations));
         attestations.set(5, ledger.attest("node-9", complaint));
         ledger.assertRefused("would not be in the new committee", new Act.Swap("node-1", "node-8", attestations));
         attestations.set(5, ledger.statement("node-7", complaint).signedBy(ledger.identity("node-2"), ledger.domain));
         ledger.assertRefused("stale or forged", new Act.Swap("node-1", "node-8", attestations));
+    }
+
+    @Test
+    void liarsCannotKeepADeadMemberSeatedBySayingNothing() {
+        var attestations =
+                new ArrayList<>(ledger.swap("node-1", "node-8", 4, SILENT).attestations());
+        attestations.subList(4, 6).clear();
+
+        ledger.enact(new Act.Swap("node-1", "node-8", attestations));
+    }
+
+    @Test
+    void aMemberCannotSpoilASwapByVoidingItsOwnAttestation() {
+        var swap = ledger.swap("node-1", "node-8");
+        ledger.enact(newIdentityOf(7));
+
+        ledger.enact(swap);
+    }
+
+    @Test
+    void aStandbyThatSpoilsItsOwnSwapIsPassedOver() {
+        var ready = List.of("node-8", "node-9");
+        ledger.enact(newIdentityOf(8));
+
+        assertEquals(
+                List.of(new Move("node-1", "node-9")),
+                SwapPlanner.replacements(List.of("node-1"), ready, ledger.state, ledger.now));
+    }
+
+    @Test
+    void aSuspendedBankTakesNoNewVotingKey() {
+        ledger.enact(ledger.approved(new Change.SuspendBank("B01", true), 10));
+
+        ledger.assertRefused("is suspended", ledger.newVotingKey("node-1"));
+    }
+
+    @Test
+    void historyUnderVersion1IsJudgedAsItWas() {
+        ledger.underVersion1();
+        ledger.assertRefused("fewer than 5 members complain", ledger.swap("node-1", "node-8", 4, SILENT));
+        var swap = ledger.swap("node-1", "node-8");
+        ledger.enact(newIdentityOf(7));
+        ledger.assertRefused("stale or forged", swap);
+        ledger.enact(ledger.approved(new Change.SuspendBank("B01", true), 10));
+        for (int i = 0; i <= EpochAllowance.BURST; i++) {
+            ledger.pass(Duration.ofMinutes(1));
+            ledger.rekey("node-1");
+        }
+        assertTrue(ledger.records().allowances().byName().keySet().stream().noneMatch(name -> name.contains("epochs")));
+    }
+
+    private Act newIdentityOf(int number) {
+        String node = "node-" + number;
+        return ledger.alone(
+                Consortium.bank(number),
+                new Change.ReplaceNodeKey(node, ProvenKey.of(ledger.newKey(), node, ledger.domain)));
     }
 
     @Test
@@ -167,8 +223,10 @@ class SeatRulesTest {
 
     @Test
     void noDamageToAnActStopsExecution() {
+        // With no attestation to spare, so that every byte counts.
+        var needed = ledger.swap("node-1", "node-8", 6, SILENT).attestations().subList(2, 7);
         var acts = List.of(
-                ledger.swap("node-1", "node-8"),
+                new Act.Swap("node-1", "node-8", needed),
                 ledger.newVotingKey("node-1"),
                 ledger.conviction(ledger.voter("node-1"), ledger.domain),
                 ledger.alone("B01", new Change.MoveNode("node-1", new Address("elsewhere", 2))));

@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Moment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Role;
+import meridian.protocol.wire.Bytes;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -71,6 +74,7 @@ class EpochsTest {
 
     /// Rests a member until the standby has its seat, and makes it the next standby.
     static void handOver(Consortium consortium, SimNode member) {
+        restoreAllowances(consortium);
         enact(
                 consortium,
                 new Change.RestNode(member.name(), true),
@@ -81,11 +85,34 @@ class EpochsTest {
                 () -> !consortium.roster().requireNode(member.name()).resting());
     }
 
-    private static void enact(Consortium consortium, Change change, BooleanSupplier done) {
-        long ledgerMillis = consortium.chain().commitAt(consortium.height()).timeMillis();
-        var act = consortium.approved(
-                new Proposal(consortium.height(), ledgerMillis + 10_000, change),
+    /// No bank may end this many epochs without the consortium's leave.
+    static void restoreAllowances(Consortium consortium) {
+        for (Bank bank : consortium.roster().banks()) {
+            var change = new Change.SuspendBank(bank.name(), false);
+            BooleanSupplier hasEpochsLeft = () -> consortium
+                    .chain()
+                    .membership()
+                    .refusalOf(approved(consortium, change), now(consortium))
+                    .isPresent();
+            if (!hasEpochsLeft.getAsBoolean()) enact(consortium, change, hasEpochsLeft);
+        }
+    }
+
+    private static Moment now(Consortium consortium) {
+        return new Moment(
+                consortium.height(),
+                consortium.chain().commitAt(consortium.height()).timeMillis());
+    }
+
+    private static Bytes approved(Consortium consortium, Change change) {
+        Moment now = now(consortium);
+        return consortium.approved(
+                new Proposal(now.height(), now.timeMillis() + 10_000, change),
                 consortium.roster().banks());
+    }
+
+    private static void enact(Consortium consortium, Change change, BooleanSupplier done) {
+        Bytes act = approved(consortium, change);
         var deadline = consortium.now().plus(Plots.PROMISED);
         do {
             assertTrue(consortium.now().compareTo(deadline) < 0, change::describe);

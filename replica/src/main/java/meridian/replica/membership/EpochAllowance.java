@@ -1,0 +1,43 @@
+package meridian.replica.membership;
+
+import java.time.Duration;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
+
+/// How many epochs one bank may end. Each makes every later receipt longer, so from version 2 of the rules their rate
+/// has a bound.
+///
+/// A bank is charged when its member takes a new voting key, and when it loses or gives up its seat other than for
+/// crowding. No liar can have an honest bank charged. A member can always be replaced, so the bound is held on the way
+/// in: a bank with nothing left gets no seat, and no new key for the seat that it has. A member that needs one then
+/// cannot vote, loses its seat for absence, and takes its key as a standby, which ends no epoch.
+///
+/// @param deadlines all the ledger's rate limits, of which this is one for each bank
+record EpochAllowance(Deadlines deadlines, long nowTicks) {
+    static final int BURST = 12;
+    static final long REFILL_TICKS = Duration.ofHours(6).toMillis();
+
+    boolean isUsedUp(Bank bank) {
+        return !deadlines.allows(nameFor(bank), BURST, REFILL_TICKS, nowTicks);
+    }
+
+    /// A cheat or a suspended bank leaves only once, and must not stay for want of a successor.
+    boolean allows(Move move, Roster roster) {
+        Node leaving = roster.requireNode(move.leaving());
+        Node joining = roster.requireNode(move.joining());
+        return !roster.bank(leaving.bank()).mayHoldSeat() || !isUsedUp(roster.bank(joining.bank()));
+    }
+
+    Deadlines chargedTo(Bank bank) {
+        return deadlines.charge(nameFor(bank), REFILL_TICKS, nowTicks);
+    }
+
+    Deadlines restoredTo(Bank bank) {
+        return deadlines.without(nameFor(bank));
+    }
+
+    private static String nameFor(Bank bank) {
+        return "epochs of " + bank.name();
+    }
+}

@@ -1,0 +1,152 @@
+package meridian.replica.membership;
+
+import static meridian.protocol.act.Complaint.Reason.ABSENT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Enactment;
+import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.roster.Address;
+import meridian.protocol.wire.Writer;
+import org.junit.jupiter.api.Test;
+
+/// How often liars can end an epoch, and how much they can make the ledger remember.
+class BoundsTest {
+    private static final Duration STEP = Duration.ofMinutes(10);
+    private static final int STEPS_A_DAY = (int) Duration.ofDays(1).dividedBy(STEP);
+
+    private final Consortium ledger = new Consortium(1);
+
+    @Test
+    void aMemberThatKeepsChangingItsKeyEndsFourEpochsADay() {
+        Runnable liar = () -> tryTo(ledger.newVotingKey("node-1"));
+
+        assertEquals(EpochAllowance.BURST + 3, epochsInADayOf(liar));
+        assertEquals(4, epochsInADayOf(liar));
+    }
+
+    @Test
+    void twoBanksThatPassASeatBackAndForthEndEightEpochsADay() {
+        Runnable liars = () -> tryTo(
+                ledger.roster().isSeated("node-1") ? ledger.swap("node-1", "node-8") : ledger.swap("node-8", "node-1"));
+
+        assertTrue(epochsInADayOf(liars) <= 2 * (EpochAllowance.BURST + 4));
+        assertEquals(8, epochsInADayOf(liars));
+    }
+
+    @Test
+    void aMemberThatLosesOneDiskTooManyGivesUpItsSeatAndComesBackLater() {
+        useUpEpochsOfNode1();
+        ledger.assertRefused("too many epochs", ledger.newVotingKey("node-1"));
+
+        ledger.enact(ledger.swap("node-1", "node-8", 5, ABSENT));
+        ledger.rekey("node-1");
+        ledger.assertRefused("too many epochs", ledger.swap("node-2", "node-1"));
+
+        ledger.pass(Duration.ofHours(12));
+        ledger.enact(ledger.swap("node-2", "node-1"));
+    }
+
+    @Test
+    void theConsortiumCanRestoreAnAllowanceAtOnce() {
+        useUpEpochsOfNode1();
+
+        ledger.enact(ledger.approved(new Change.SuspendBank("B01", false), 10));
+
+        ledger.rekey("node-1");
+    }
+
+    @Test
+    void anyStandbyMayReplaceACheat() {
+        useUpEpochsOfNode1();
+        ledger.enact(ledger.swap("node-1", "node-8"));
+        ledger.enact(ledger.conviction(ledger.voter("node-2"), ledger.domain));
+
+        ledger.enact(ledger.swap("node-2", "node-1"));
+    }
+
+    @Test
+    void aBanksOwnActsAreRationedByTheDay() {
+        int enacted = 0;
+        for (int minute = 0; minute < 100; minute++) {
+            ledger.pass(Duration.ofMinutes(1));
+            if (ledger.execute(1, move(minute + 2))) enacted++;
+        }
+
+        assertEquals(64 + 4, enacted);
+    }
+
+    @Test
+    void theOldestKeysAndActsAreForgottenButNoKeyInOffice() {
+        var keys = new ArrayList<>(ledger.roster().committee().members());
+        for (int i = 0; i < 2 * Records.MAX_ANSWERABLE; i++) {
+            keys.add(new Member(
+                    "node-2",
+                    1,
+                    "B02",
+                    PublicKey.of(new Writer().u32(i).raw(new byte[28]).toBytes())));
+        }
+        var large = new Enactment(ledger.now, new Enactment.Restarted(Collections.nCopies(61, "n".repeat(32))));
+        Records old = ledger.records();
+        ledger.remembering(new Records(
+                keys,
+                old.allowances(),
+                old.executed(),
+                old.rules(),
+                Collections.nCopies(Records.MAX_ENACTMENTS, large)));
+
+        ledger.rekey("node-1");
+
+        Records kept = ledger.records();
+        assertEquals(Records.MAX_ANSWERABLE, kept.answerable().size());
+        assertTrue(kept.answerable().containsAll(ledger.roster().committee().members()));
+        assertTrue(kept.answerable().contains(keys.getLast()));
+        assertTrue(kept.enactments().getLast().deed() instanceof Enactment.Rekeyed);
+        assertTrue(new Writer().list(kept.enactments()).size() <= Records.MAX_ENACTMENT_BYTES + Integer.BYTES);
+    }
+
+    @Test
+    void banksCannotFillTheListOfProposalsAgainstTheConsortium() {
+        var unexpired = new TreeMap<String, Long>();
+        for (int i = 0; i < 16_384; i++) unexpired.put("proposal " + i, Long.MAX_VALUE);
+        Records old = ledger.records();
+        ledger.remembering(
+                new Records(old.answerable(), old.allowances(), new Deadlines(unexpired), old.rules(), List.of()));
+
+        assertFalse(ledger.execute(1, move(2)));
+        ledger.enact(ledger.approved(new Change.SuspendBank("B01", true), 10));
+    }
+
+    private Act move(int port) {
+        return ledger.alone("B01", new Change.MoveNode("node-1", new Address("elsewhere", port)));
+    }
+
+    private void useUpEpochsOfNode1() {
+        for (int i = 0; i < EpochAllowance.BURST; i++) {
+            ledger.pass(Duration.ofMinutes(1));
+            ledger.rekey("node-1");
+        }
+    }
+
+    private void tryTo(Act act) {
+        if (ledger.refusalOf(act).isEmpty()) ledger.enact(act);
+    }
+
+    private long epochsInADayOf(Runnable attempt) {
+        long before = ledger.roster().committee().epoch();
+        for (int step = 0; step < STEPS_A_DAY; step++) {
+            attempt.run();
+            ledger.pass(STEP);
+        }
+        return ledger.roster().committee().epoch() - before;
+    }
+}
