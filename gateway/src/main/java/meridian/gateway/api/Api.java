@@ -29,12 +29,17 @@ public final class Api {
         CompletionStage<Response> serve(Call call);
     }
 
-    private final Routes routes = new Routes();
+    /// A receipt or a proof takes many times the memory of the request for it.
+    private static final int WEIGHT_OF_PROOFS = 16;
+
+    private final Routes routes;
     private volatile @Nullable Map<Token, Caller> callers;
     private volatile List<Tenant> tenants = List.of();
 
-    /// `loopback` says whether only this machine can call.
-    public Api(boolean loopback, Metrics metrics) {
+    /// `loopback` says whether only this machine can call. `banks` names each token's bank, to whose share of the
+    /// server its requests are charged.
+    public Api(boolean loopback, Metrics metrics, Map<Token, String> banks) {
+        routes = new Routes(banks);
         TransferRoutes.addTo(this);
         AccountRoutes.addTo(this);
         LedgerRoutes.addTo(this);
@@ -56,18 +61,33 @@ public final class Api {
     }
 
     /// Adds a route that takes only the given query parameters. A GET needs the scope `read`. Anything else needs
-    /// `operate`, so that a new route is never open to more tokens than was meant.
+    /// `operate`, so that a new route is never open to more tokens than was meant. It takes no body.
     void add(String method, String pattern, Set<String> parameters, Endpoint endpoint) {
-        add(method, pattern, List.of(method.equals("GET") ? Scope.READ : Scope.OPERATE), parameters, endpoint);
+        boolean isRead = method.equals("GET");
+        route(method, pattern, List.of(isRead ? Scope.READ : Scope.OPERATE), parameters, !isRead, call -> {
+            call.request().requireNoBody();
+            return endpoint.serve(call);
+        });
+    }
+
+    /// Adds a GET route that is [costly][Handler#costly].
+    void addCostly(String pattern, Set<String> parameters, Endpoint endpoint) {
+        route("GET", pattern, List.of(Scope.READ), parameters, true, endpoint);
     }
 
     /// Adds a route for tokens that have any of these scopes.
     void add(String method, String pattern, List<Scope> scopes, Set<String> parameters, Endpoint endpoint) {
+        route(method, pattern, scopes, parameters, false, endpoint);
+    }
+
+    private void route(String method, String pattern, List<Scope> scopes, Set<String> parameters, boolean isCostly, Endpoint endpoint) {
         boolean isLogged = scopes.contains(Scope.OPERATE);
         routes.add(method, pattern, head -> {
             Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
+            if (method.equals("GET") || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
             Handler handler = request -> run(endpoint, new Call(caller, request));
+            if (isCostly) handler = Handler.costly(handler);
             return isLogged ? Audit.logging(caller.name(), handler) : handler;
         });
     }

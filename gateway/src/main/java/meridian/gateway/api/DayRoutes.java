@@ -53,6 +53,9 @@ final class DayRoutes {
         String account = call.request().query("account");
         AccountId only = account == null ? null : call.vocabulary().ownAccount(account);
         LocalDate date = dateIn(call);
+        if (date != null && !"camt.053".equals(format)) {
+            throw new HttpError(400, "bad_parameter", "only format=camt.053 has a date");
+        }
         return run(call, (days, day) -> {
             Statement statement = days.statement(day, only);
             try {

@@ -21,8 +21,8 @@ final class FeedRoutes {
     private FeedRoutes() {}
 
     static void addTo(Api api) {
-        api.add("GET", "/v1/feed", Set.of("from_height", "from_index", "min_height", "timeout_ms"), FeedRoutes::page);
-        api.add("GET", "/v1/feed/{height}/{index}/receipt", Call.READ_PARAMETERS, FeedRoutes::receipt);
+        api.addCostly("/v1/feed", Set.of("from_height", "from_index", "min_height", "timeout_ms"), FeedRoutes::page);
+        api.addCostly("/v1/feed/{height}/{index}/receipt", Call.READ_PARAMETERS, FeedRoutes::receipt);
     }
 
     private static CompletionStage<Response> page(Call call) {

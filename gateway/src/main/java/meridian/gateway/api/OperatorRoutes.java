@@ -24,6 +24,7 @@ final class OperatorRoutes {
                         Handler.blocking(_ -> Response.resource(Api.class, "openapi.yaml", "application/yaml")));
         api.routes().add("GET", "/metrics", request -> {
             if (!loopback) api.authorize(request, List.of(Scope.READ));
+            request.allowOnly(Set.of());
             return Handler.blocking(_ -> metrics.scrape());
         });
         api.add(

@@ -50,6 +50,7 @@ final class TransferRoutes {
     }
 
     private static CompletionStage<Response> cancel(Call call) {
+        call.request().requireNoBody();
         var cancel = new Operation.Cancel(id(call));
         return Outcomes.submit(
                 call, Orders.of(call.gateway().bank(), call.request().pathParameter("id"), cancel));

@@ -11,6 +11,7 @@ import tools.jackson.core.JsonToken;
 public final class Fields {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final int MAX_DIGITS = 18;
+ private static final List<String> FLAGS = List.of("linked");
 
     private final List<String> names;
     private final @Nullable JsonToken[] kinds;
@@ -65,11 +66,11 @@ public final class Fields {
         return slot >= 0 && kinds[slot] == JsonToken.VALUE_STRING ? texts[slot] : null;
     }
 
-    /// Whether the field is there, and is neither `null` nor `false`.
+    /// Whether the field is there, and is not `null`. A flag that is `false` counts as absent.
     public boolean has(String name) {
         int slot = names.indexOf(name);
         JsonToken kind = slot < 0 ? null : kinds[slot];
-        return kind != null && kind != JsonToken.VALUE_NULL && kind != JsonToken.VALUE_FALSE;
+        return kind != null && kind != JsonToken.VALUE_NULL && !(kind == JsonToken.VALUE_FALSE && FLAGS.contains(name));
     }
 
     public String text(String name) {

@@ -3,6 +3,7 @@ package meridian.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.TreeSet;
@@ -24,6 +25,6 @@ class OpenApiTest {
             else if (line.matches(" {4}(get|post|put|delete):"))
                 described.add(key.toUpperCase(Locale.ROOT) + " " + path);
         }
-        assertEquals(new TreeSet<>(new Api(true, new Metrics(data)).routes().describe()), described);
+        assertEquals(new TreeSet<>(new Api(true, new Metrics(data), Map.of()).routes().describe()), described);
     }
 }

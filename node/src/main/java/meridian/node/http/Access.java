@@ -1,5 +1,8 @@
 package meridian.node.http;
 
+import meridian.transport.http.Audit;
+import java.util.Set;
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import meridian.transport.http.HttpError;
@@ -15,27 +18,40 @@ import org.jspecify.annotations.Nullable;
 public final class Access {
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(?i)(localhost|127\\.[0-9.]+|\\[::1])(:[0-9]+)?");
 
+    private static final String OPERATOR = "operator";
+
     private final boolean loopback;
     private final @Nullable Token token;
 
-    /// Refuses to go off loopback without a token.
+    /// Refuses to go off loopback without a token, and TLS files that cannot serve.
     public Access(HttpSettings http, @Nullable Path tokenFile) {
         loopback = http.isLoopback();
         token = tokenFile == null ? null : Token.read(tokenFile);
         if (!loopback && token == null) {
             throw new StartupException("token_required", http.listen() + " is not loopback, so it needs a token_file");
         }
+        http.check();
     }
 
-    /// For what shows no account data. On loopback it needs no token.
+    /// Whom each token's requests are charged to.
+    Map<Token, String> parties() {
+        return token == null ? Map.of() : Map.of(token, OPERATOR);
+    }
+
+    /// For what shows no account data. On loopback it needs no token. Such a call has no parameters.
     public Guard observer(Handler handler) {
-        return request -> admitted(handler, isLocal(request) || hasToken(request));
+        return request -> {
+            Handler admitted = admitted(handler, isLocal(request) || hasToken(request));
+            request.allowOnly(Set.of());
+            return admitted;
+        };
     }
 
-    /// For account data and for changes. If the node has a token, it is needed on loopback too.
+    /// For account data and for changes, which are logged. If the node has a token, it is needed on loopback too.
     public Guard operator(Handler handler) {
+        Handler logged = Audit.logging(OPERATOR, handler);
         return request ->
-                admitted(handler, token == null ? isLocal(request) && !isFromPage(request) : hasToken(request));
+                admitted(logged, token == null ? isLocal(request) && !isFromPage(request) : hasToken(request));
     }
 
     /// A web page can point a name of its own at 127.0.0.1, but the browser then sends that name as the host.

@@ -1,5 +1,6 @@
 package meridian.node.http;
 
+import java.util.Set;
 import meridian.protocol.json.Json;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Writer;
@@ -31,6 +32,7 @@ final class Acts {
 
     /// An act that passes is offered to the members once. The caller repeats it until the state lists it.
     Response offer(Request request) {
+        request.allowOnly(Set.of());
         membership.submit(new Bytes(request.body())).ifPresent(refusal -> {
             throw new HttpError(422, "act_refused", refusal);
         });

@@ -15,7 +15,7 @@ public final class NodeApi {
     private NodeApi() {}
 
     public static Routes routes(Access access, Replica replica, Monitor monitor, NodeMetrics metrics) {
-        var routes = new Routes();
+        var routes = new Routes(access.parties());
         var status = new StatusJson(replica.follower().genesis());
         var overview = new Overview(monitor, status, replica.follower());
         var evidence = new Evidence(replica.accountability()::report);

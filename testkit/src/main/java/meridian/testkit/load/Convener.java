@@ -58,7 +58,7 @@ final class Convener implements AutoCloseable {
     }
 
     private HttpServer listen(Cluster cluster, Token token) {
-        var routes = new Routes();
+        var routes = new Routes(Map.of(token, "bench"));
         var received = CompletableFuture.completedFuture(Response.of(200, BYTES, new byte[0]));
         routes.add("POST", JOIN + "{host}", request -> admit(request, token, arrivals, started));
         routes.add("POST", TRANSCRIPTS + "{host}", request -> admit(request, token, transcripts, received));

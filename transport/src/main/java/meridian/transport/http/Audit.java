@@ -1,5 +1,9 @@
 package meridian.transport.http;
 
+import java.time.Duration;
+import meridian.protocol.flow.TokenBucket;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.lang.System.Logger.Level;
 import meridian.transport.http.Routes.Handler;
 
@@ -9,6 +13,8 @@ public final class Audit {
     public static final String ASKED = "asked";
 
     private static final System.Logger LOG = System.getLogger("meridian.audit");
+    private static final Duration BURST = Duration.ofSeconds(100);
+    private static final Map<String, TokenBucket> DENIALS = new ConcurrentHashMap<>();
 
     private Audit() {}
 
@@ -17,13 +23,17 @@ public final class Audit {
         LOG.log(Level.INFO, who + ": " + what + ": " + outcome);
     }
 
+    /// Logs a burst of each token's denials and then one a second, so that no token can fill the disk.
     public static void logDenial(String who, String what, String reason) {
+        long now = System.nanoTime();
+        TokenBucket denials = DENIALS.computeIfAbsent(who, _ -> new TokenBucket(1, BURST, now));
+        if (!denials.tryTake(1, now)) return;
         LOG.log(Level.WARNING, who + ": " + what + ": denied (" + reason + ")");
     }
 
     /// Logs each call of the handler, with its HTTP status.
     public static Handler logging(String who, Handler handler) {
-        return request -> {
+        Handler logged = request -> {
             String what = request.method() + " " + request.path();
             log(who, what, ASKED);
             return Handler.start(handler, request).whenComplete((response, failure) -> {
@@ -31,5 +41,6 @@ public final class Audit {
                 log(who, what, "answered " + status);
             });
         };
+        return handler instanceof Routes.Costly ? Handler.costly(logged) : logged;
     }
 }

@@ -1,5 +1,6 @@
 package meridian.transport.http;
 
+import java.time.Duration;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,11 +14,16 @@ final class ChunkedOutput extends OutputStream {
     private static final int CHUNK_BYTES = 128 * 1024;
 
     private final Channel channel;
+    private final Duration idle;
+    private final boolean isWanted;
     private final byte[] chunk = new byte[CHUNK_BYTES];
     private int filled;
     private ChannelFuture inFlight;
 
-    ChunkedOutput(Channel channel) {
+    /// It fails if the caller takes no chunk for `idle`, and at the first if the body is not wanted.
+    ChunkedOutput(Channel channel, Duration idle, boolean isWanted) {
+        this.idle = idle;
+        this.isWanted = isWanted;
         this.channel = channel;
         this.inFlight = channel.newSucceededFuture();
     }
@@ -44,7 +50,9 @@ final class ChunkedOutput extends OutputStream {
     @SuppressWarnings("ThreadPriorityCheck")
     public void flush() throws IOException {
         if (filled == 0) return;
-        if (!inFlight.awaitUninterruptibly().isSuccess()) throw new IOException("the caller left", inFlight.cause());
+        if (!isWanted) throw new IOException("nobody wants the body");
+        if (!inFlight.awaitUninterruptibly(idle.toMillis())) throw new IOException("the caller does not read");
+        if (!inFlight.isSuccess()) throw new IOException("the caller left", inFlight.cause());
         inFlight = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(chunk, 0, filled)));
         filled = 0;
         Thread.yield(); // Virtual threads are not preempted, and a fast caller never makes this one wait.

@@ -1,16 +1,27 @@
 package meridian.transport.http;
 
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 
 /// Thrown by a handler, or used to fail its future, to answer `{"error": code, "message": message}`.
 public final class HttpError extends RuntimeException {
     private final int status;
     private final String code;
+    private final Map<String, String> headers;
 
     public HttpError(int status, String code, String message) {
+        this(status, code, message, switch (status) {
+            case 401 -> Map.of("www-authenticate", "Bearer");
+            case 429, 503 -> Map.of("retry-after", "1");
+            default -> Map.of();
+        });
+    }
+
+    HttpError(int status, String code, String message, Map<String, String> headers) {
         super(message, null, false, false);
         this.status = status;
         this.code = code;
+ this.headers = headers;
     }
 
     /// The status with which a handler's failure is answered.
@@ -26,6 +37,6 @@ public final class HttpError extends RuntimeException {
             json.writeStringProperty("message", getMessage());
             json.writeEndObject();
         });
-        return status == 401 ? response.withHeader("www-authenticate", "Bearer") : response;
+        return new Response(status, response.contentType(), headers, response.body());
     }
 }

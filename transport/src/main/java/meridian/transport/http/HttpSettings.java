@@ -1,5 +1,6 @@
 package meridian.transport.http;
 
+import meridian.transport.process.StartupException;
 import java.nio.file.Path;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
@@ -16,6 +17,20 @@ public record HttpSettings(Address listen, @Nullable Tls tls) {
 
     public boolean isLoopback() {
         return Addresses.resolve(listen).getAddress().isLoopbackAddress();
+    }
+
+    /// For a process to call before it does anything that it cannot take back.
+    ///
+    /// @throws StartupException if a server could not work with these settings
+    public void check() {
+        var _ = identity();
+    }
+
+    @Nullable
+    ServerIdentity identity() {
+        if (tls != null) return new ServerIdentity(tls);
+        if (isLoopback()) return null;
+        throw new StartupException("tls_required", listen.host() + " is not loopback, so it needs TLS");
     }
 
     public static HttpSettings fromJson(JsonNode json, SettingsFile file) {

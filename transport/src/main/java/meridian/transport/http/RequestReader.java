@@ -1,6 +1,8 @@
 package meridian.transport.http;
 
-import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.concurrent.CompletionStage;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
@@ -8,129 +10,211 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.timeout.IdleStateEvent;
 import java.lang.System.Logger.Level;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import meridian.protocol.flow.TokenBucket;
+import meridian.transport.http.ResponseWriter.Manner;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
-/// Collects one connection's requests within the server's limits, and starts their handlers in order of arrival.
+/// Takes one connection's requests within its party's share, and starts their handlers in order of arrival. Confined
+/// to the connection's thread.
 ///
-/// A refused request is answered at once and the rest of its body is read and discarded. Closing instead would reset
-/// the connection under a caller that is still sending, which would then never see the reason.
+/// A request that is charged to no token, because it has none or is refused, is answered before the next is read, and
+/// such requests are paced. A refused one is answered at once and the rest of its body is read and discarded. Closing
+/// instead would reset the connection under a caller that is still sending, which would then never see the reason.
 final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private static final System.Logger LOG = System.getLogger(RequestReader.class.getName());
-    private static final byte[] EMPTY = {};
-
-    private record Admitted(Request request, Routes.Handler handler) {}
+    private static final int MAX_PIPELINED = 128;
+    private static final int UNCHARGED_PER_SECOND = 50;
 
     private final Routes routes;
     private final HttpLimits limits;
-    private final AtomicLong serverBufferedBytes;
+    private final Shares shares;
+    private final Lobby lobby;
+    private final Channel channel;
+    private final PausingDecoder decoder;
     private final ResponseWriter responses;
+    private final ReadDeadline deadline;
+    private final TokenBucket uncharged = new TokenBucket(UNCHARGED_PER_SECOND, Duration.ofSeconds(1), System.nanoTime());
 
-    private @Nullable Admitted current;
-    private boolean keepAlive;
-    private byte[] body = EMPTY;
-    private int bodyBytes;
+    /// Whose connection it is: the first party that showed a token on it.
+    private @Nullable Party owner;
 
-    RequestReader(Routes routes, HttpLimits limits, AtomicLong serverBufferedBytes, ResponseWriter responses) {
+    private @Nullable Exchange current;
+    private Manner manner = Manner.LAST;
+    private boolean holdsBackTheNext;
+    private boolean isPaced;
+    private boolean isLast;
+
+    RequestReader(Routes routes, HttpLimits limits, Shares shares, Lobby lobby, Channel channel, PausingDecoder decoder) {
         this.routes = routes;
         this.limits = limits;
-        this.serverBufferedBytes = serverBufferedBytes;
-        this.responses = responses;
+        this.shares = shares;
+        this.lobby = lobby;
+        this.channel = channel;
+        this.decoder = decoder;
+        this.responses = new ResponseWriter(channel, limits.idle(), decoder::hasDiscarded, this::answerLeft);
+        this.deadline = new ReadDeadline(limits, System.nanoTime());
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        lobby.enter(channel);
+        long period = limits.patience().toNanos() / 4;
+        Future<?> watch = channel.eventLoop().scheduleWithFixedDelay(this::checkTime, period, period, TimeUnit.NANOSECONDS);
+        var _ = channel.closeFuture().addListener(_ -> {
+            watch.cancel(false);
+            decoder.discardTheRest();
+            isLast = true;
+            dropCurrent();
+            if (owner == null) lobby.leave(channel);
+            else owner.connections().giveBack(1);
+        });
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (isLast) return;
         try {
             if (part.decoderResult().isFailure()) {
-                keepAlive = false;
+                manner = Manner.LAST;
                 throw new HttpError(400, "malformed_request", "this is not HTTP, or its headers are too long");
             }
-            if (part instanceof HttpRequest head) begin(head, context.executor());
-            if (current == null) return;
-            if (part instanceof HttpContent content) append(content.content());
-            if (part instanceof LastHttpContent) dispatch(current);
+            if (part instanceof HttpRequest head) begin(head);
+            if (current != null && part instanceof HttpContent content) {
+                deadline.bodyGrew(content.content().readableBytes(), System.nanoTime());
+                current.append(content.content());
+            }
+            if (current != null && part instanceof LastHttpContent) dispatch(current);
         } catch (HttpError refusal) {
-            discardRequest();
-            responses.enqueue(CompletableFuture.failedFuture(refusal), keepAlive);
+            refuse(refusal);
         }
+        if (part instanceof LastHttpContent) endRequest();
     }
 
-    private void begin(HttpRequest head, Executor thread) {
+    private void begin(HttpRequest head) {
+        deadline.requestBegan(System.nanoTime());
+        Manner asked = Manner.of(head);
         boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        manner = asked.last();
+        Request.checkFraming(head);
         // A caller that waits for "100 Continue" and is refused may or may not send its body.
-        keepAlive = HttpUtil.isKeepAlive(head) && !awaitsContinue;
-        var request = new Request(head, thread);
+        if (!awaitsContinue) manner = asked;
+        var request = new Request(head, channel.eventLoop());
+        Party party = shares.of(routes.partyOf(request));
+        boolean isKnown = shares.isKnown(party);
+        if (isKnown && owner == null) belongTo(party);
         Routes.Handler handler = routes.admit(request);
-        if (HttpUtil.getContentLength(head, 0L) > limits.bodyBytes()) throw tooLarge();
-        current = new Admitted(request, handler);
-        keepAlive = HttpUtil.isKeepAlive(head);
+        if (HttpUtil.getContentLength(head, 0L) > limits.bodyBytes()) throw Exchange.tooLarge(limits.bodyBytes());
+        current = new Exchange(request, handler, party, limits.bodyBytes());
+        if (isKnown) current.chargeOverhead();
+        else countUncharged();
+        holdsBackTheNext |= current.isCostly();
+        manner = asked;
         if (awaitsContinue) responses.sendContinue();
     }
 
-    private void append(ByteBuf chunk) {
-        int added = chunk.readableBytes();
-        if (added == 0) return;
-        if (added > limits.bodyBytes() - bodyBytes) throw tooLarge();
-        if (serverBufferedBytes.addAndGet(added) > limits.bufferedBytes()) {
-            serverBufferedBytes.addAndGet(-added);
-            throw new HttpError(429, "overloaded", "too many request bytes are in flight; nothing was done");
+    private void belongTo(Party party) {
+        if (!party.connections().tryTake(1)) {
+            manner = manner.last();
+            throw Exchange.overloaded("connections fill its share");
         }
-        if (bodyBytes + added > body.length) body = Arrays.copyOf(body, Math.max(bodyBytes + added, 2 * bodyBytes));
-        chunk.readBytes(body, bodyBytes, added);
-        bodyBytes += added;
+        owner = party;
+        lobby.leave(channel);
     }
 
-    private void dispatch(Admitted admitted) {
-        int heldBytes = bodyBytes;
-        admitted.request.setBody(body.length == heldBytes ? body : Arrays.copyOf(body, heldBytes));
-        bodyBytes = 0;
-        discardRequest();
-        CompletionStage<Response> answer;
-        try {
-            answer = admitted.handler.handle(admitted.request);
-        } catch (RuntimeException e) {
-            answer = CompletableFuture.failedFuture(e);
-        }
-        if (heldBytes > 0) answer = answer.whenComplete((_, _) -> serverBufferedBytes.addAndGet(-heldBytes));
-        responses.enqueue(answer, keepAlive);
-    }
-
-    private void discardRequest() {
-        if (bodyBytes > 0) serverBufferedBytes.addAndGet(-bodyBytes);
+    private void dispatch(Exchange exchange) {
+        CompletionStage<Response> answer = exchange.start(channel, limits.patience());
         current = null;
-        body = EMPTY;
-        bodyBytes = 0;
+        responses.enqueue(answer, exchange, manner);
     }
 
-    private HttpError tooLarge() {
-        return new HttpError(413, "request_too_large", "a body may have at most " + limits.bodyBytes() + " bytes");
+    private void refuse(HttpError refusal) {
+        dropCurrent();
+        countUncharged();
+        if (!manner.keepAlive()) readNoMore();
+        responses.refuse(refusal, manner);
+    }
+
+    private void dropCurrent() {
+        if (current != null) current.release();
+        current = null;
+    }
+
+    private void countUncharged() {
+        holdsBackTheNext = true;
+        uncharged.take(1, System.nanoTime());
+    }
+
+    private void endRequest() {
+        deadline.requestEnded(System.nanoTime());
+        if (!manner.keepAlive()) readNoMore();
+        if (isLast) return;
+        long wait = holdsBackTheNext ? uncharged.nanosUntilTokens(System.nanoTime()) : 0;
+        if (wait > 0) {
+            isPaced = true;
+            var _ = channel.eventLoop().schedule(this::endPause, wait, TimeUnit.NANOSECONDS);
+        }
+        if (responses.outstanding() == 0) holdsBackTheNext = false;
+        if (mustWait()) decoder.pause();
+    }
+
+    private void readNoMore() {
+        isLast = true;
+        decoder.discardTheRest();
+    }
+
+    private boolean mustWait() {
+        return isPaced || responses.outstanding() >= (holdsBackTheNext ? 1 : MAX_PIPELINED) || !channel.isWritable();
+    }
+
+    private void endPause() {
+        isPaced = false;
+        resumeIfFree();
+    }
+
+    private void answerLeft() {
+        deadline.restart(System.nanoTime());
+        if (decoder.isPaused()) IoThreads.execute(channel.eventLoop(), this::resumeIfFree);
+    }
+
+    private void resumeIfFree() {
+        if (!decoder.isPaused() || isLast || mustWait()) return;
+        holdsBackTheNext = false;
+        decoder.resume(channel.pipeline().context(decoder));
+    }
+
+    /// The caller's clock runs only while the server owes it nothing.
+    private void checkTime() {
+        long now = System.nanoTime();
+        if (responses.isStalled(now)) {
+            IoThreads.hangUp(channel);
+        } else if (responses.outstanding() == 0 && deadline.hasPassed(now)) {
+            manner = Manner.LAST;
+            if (current == null) IoThreads.hangUp(channel);
+            else refuse(new HttpError(408, "request_timeout", "the body came too slowly; this request did nothing"));
+        }
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        responses.paceReading();
+        IoThreads.execute(channel.eventLoop(), this::resumeIfFree);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && !responses.awaitsHandler()) IoThreads.hangUp(context.channel());
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        discardRequest();
+        if (event == PausingDecoder.Event.BYTES) deadline.bytesCame(System.nanoTime());
+        if (event != PausingDecoder.Event.END) return;
+        dropCurrent();
+        readNoMore();
+        responses.closeWhenDone();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOG.log(Level.DEBUG, "HTTP connection failed", cause);
-        IoThreads.hangUp(context.channel());
+        IoThreads.hangUp(channel);
     }
 }

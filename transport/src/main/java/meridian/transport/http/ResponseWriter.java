@@ -2,10 +2,14 @@ package meridian.transport.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -13,42 +17,79 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
 /// Sends one connection's responses in the order of its requests, whichever is ready first. Confined to the
-/// connection's thread.
+/// connection's thread. It goes on after the connection has closed, since every answer must let go of what it holds.
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is all there is to do.
 final class ResponseWriter {
     private static final System.Logger LOG = System.getLogger(ResponseWriter.class.getName());
-    private static final int MAX_PIPELINED = 128;
+    private static final int LINGER_SECONDS = 2;
+
+    /// How a request wants to be answered.
+    ///
+    /// @param isOld whether it is of HTTP/1.0, which has no chunks
+    record Manner(boolean keepAlive, boolean headOnly, boolean isOld) {
+        static final Manner LAST = new Manner(false, false, false);
+
+        static Manner of(HttpRequest head) {
+            return new Manner(
+                    HttpUtil.isKeepAlive(head),
+                    head.method().equals(HttpMethod.HEAD),
+                    head.protocolVersion().equals(HttpVersion.HTTP_1_0));
+        }
+
+        Manner last() {
+            return new Manner(false, headOnly, isOld);
+        }
+    }
 
     private static final class Slot {
-        final boolean keepAlive;
+        final @Nullable Exchange exchange;
+        Manner manner;
 
         @Nullable
         Response response;
 
-        Slot(boolean keepAlive) {
-            this.keepAlive = keepAlive;
+        Slot(@Nullable Exchange exchange, Manner manner) {
+            this.exchange = exchange;
+            this.manner = manner;
         }
     }
 
     private final Channel channel;
+    private final Duration idle;
+    private final BooleanSupplier callerIsStillSending;
+    private final Runnable onLeft;
     private final ArrayDeque<Slot> unanswered = new ArrayDeque<>(2);
+    private int outstanding;
+    private int unsent;
+    private long progressNanos;
     private boolean streaming;
+    private boolean owesContinue;
+    private boolean closesWhenDone;
 
-    ResponseWriter(Channel channel) {
+    /// `onLeft` is told of each answer that has left, or never will.
+    ResponseWriter(Channel channel, Duration idle, BooleanSupplier callerIsStillSending, Runnable onLeft) {
         this.channel = channel;
+        this.idle = idle;
+        this.callerIsStillSending = callerIsStillSending;
+        this.onLeft = onLeft;
     }
 
-    void enqueue(CompletionStage<Response> answer, boolean keepAlive) {
-        var slot = new Slot(keepAlive);
+    void enqueue(CompletionStage<Response> answer, @Nullable Exchange exchange, Manner manner) {
+        var slot = new Slot(exchange, manner);
+        owesContinue = false;
+        outstanding++;
         unanswered.add(slot);
-        paceReading();
         answer.whenComplete((response, failure) -> {
             Response outcome = failure == null ? response : explain(failure);
             if (channel.eventLoop().inEventLoop()) fill(slot, outcome);
@@ -56,23 +97,34 @@ final class ResponseWriter {
         });
     }
 
+    void refuse(HttpError refusal, Manner manner) {
+        enqueue(CompletableFuture.failedFuture(refusal), null, manner);
+    }
+
+    /// Sends "100 Continue" once the earlier answers are out.
     void sendContinue() {
-        if (!unanswered.isEmpty() || streaming) return; // It would overtake them. The caller sends after a wait.
-        channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        owesContinue = true;
+        sendReady();
     }
 
-    /// Whether a quiet connection is quiet because of us.
-    boolean awaitsHandler() {
-        return channel.isWritable() && (streaming || !unanswered.isEmpty());
+    void closeWhenDone() {
+        closesWhenDone = true;
+        if (outstanding == 0) channel.close();
     }
 
-    /// Stops reading from a caller that asks faster than it takes the answers.
-    void paceReading() {
-        channel.config().setAutoRead(unanswered.size() < MAX_PIPELINED && channel.isWritable());
+    /// The requests whose answers have not wholly left.
+    int outstanding() {
+        return outstanding;
+    }
+
+    /// Whether the caller has left an answer unread for too long.
+    boolean isStalled(long now) {
+        return unsent > 0 && now - progressNanos > idle.toNanos();
     }
 
     private void fill(Slot slot, Response response) {
         slot.response = response;
+        if (slot.exchange != null) slot.exchange.answered(response);
         sendReady();
     }
 
@@ -82,58 +134,97 @@ final class ResponseWriter {
             if (response == null) break;
             unanswered.remove();
             switch (response.body()) {
-                case Response.Bytes(byte[] content) -> sendWhole(response, content, next.keepAlive);
-                case Response.Stream body -> startStream(response, body, next.keepAlive);
+                case Response.Bytes(byte[] content) -> sendWhole(next, response, content);
+                case Response.Stream body -> startStream(next, response, body);
             }
         }
+        if (owesContinue && unanswered.isEmpty() && !streaming) {
+            owesContinue = false;
+            channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
         channel.flush();
-        paceReading();
     }
 
-    private void sendWhole(Response response, byte[] content, boolean keepAlive) {
-        var status = HttpResponseStatus.valueOf(response.status());
-        var message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(content));
+    private void sendWhole(Slot slot, Response response, byte[] content) {
+        var message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                slot.manner.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content));
         message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-        sendLast(withHeaders(message, response, keepAlive), keepAlive);
+        sendLast(slot, withHeaders(message, response, slot.manner));
     }
 
-    private void startStream(Response response, Response.Stream body, boolean keepAlive) {
+    /// Without chunks, the end of the connection marks the end of the body.
+    private void startStream(Slot slot, Response response, Response.Stream body) {
         streaming = true;
         var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
-        HttpUtil.setTransferEncodingChunked(head, true);
-        channel.write(withHeaders(head, response, keepAlive));
-        Thread.ofVirtual().name("http-stream").start(() -> runStream(body, keepAlive));
+        if (slot.manner.isOld) slot.manner = slot.manner.last();
+        else if (!slot.manner.headOnly) HttpUtil.setTransferEncodingChunked(head, true);
+        channel.write(withHeaders(head, response, slot.manner));
+        boolean isWanted = !slot.manner.headOnly && channel.isActive();
+        Thread.ofVirtual().name("http-stream").start(() -> runStream(slot, body, isWanted));
     }
 
-    private void runStream(Response.Stream body, boolean keepAlive) {
-        var out = new ChunkedOutput(channel);
+    /// A body that nobody wants runs too, until its first write, so that it lets go of what it holds.
+    private void runStream(Slot slot, Response.Stream body, boolean isWanted) {
         try {
+            var out = new ChunkedOutput(channel, idle, isWanted);
             body.writeTo(out);
             out.flush();
-            IoThreads.execute(channel.eventLoop(), () -> sendLast(LastHttpContent.EMPTY_LAST_CONTENT, keepAlive));
         } catch (IOException | RuntimeException e) {
-            LOG.log(channel.isActive() ? Level.WARNING : Level.DEBUG, "a response was cut short", e);
-            IoThreads.hangUp(channel);
+            if (isWanted) cutShort(slot, e);
+        } finally {
+            IoThreads.execute(channel.eventLoop(), () -> {
+                sendLast(slot, LastHttpContent.EMPTY_LAST_CONTENT);
+                streaming = false;
+                sendReady();
+            });
         }
-        // Also after a failure: the streams behind this one must run, to let go of what they hold.
+    }
+
+    /// Only a reset tells a caller of HTTP/1.0 that it has not got the whole. The pipeline's first context closes the
+    /// socket itself, where TLS would first wait to say goodbye.
+    private void cutShort(Slot slot, Exception cause) {
+        LOG.log(channel.isActive() ? Level.WARNING : Level.DEBUG, "a response was cut short", cause);
         IoThreads.execute(channel.eventLoop(), () -> {
-            streaming = false;
-            sendReady();
+            if (!channel.isActive()) return;
+            if (slot.manner.isOld) channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.pipeline().firstContext().close();
         });
     }
 
-    private void sendLast(Object message, boolean keepAlive) {
-        channel.write(message)
-                .addListener(keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+    private void sendLast(Slot slot, Object message) {
+        if (unsent++ == 0) progressNanos = System.nanoTime();
+        channel.write(message).addListener(written -> {
+            unsent--;
+            outstanding--;
+            progressNanos = System.nanoTime();
+            if (slot.exchange != null) slot.exchange.release();
+            if (!written.isSuccess() || (closesWhenDone && outstanding == 0)) channel.close();
+            else if (!slot.manner.keepAlive) IoThreads.execute(channel.eventLoop(), this::closeGently);
+            onLeft.run();
+        });
     }
 
-    private static HttpResponse withHeaders(HttpResponse message, Response response, boolean keepAlive) {
+    /// Closing on unread bytes resets the connection, which can destroy the answer before the caller has read it.
+    private void closeGently() {
+        if (!callerIsStillSending.getAsBoolean()) {
+            channel.close();
+            return;
+        }
+        ((DuplexChannel) channel).shutdownOutput();
+        channel.eventLoop().schedule(() -> IoThreads.hangUp(channel), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private static HttpResponse withHeaders(HttpResponse message, Response response, Manner manner) {
         message.headers()
+                .set(HttpHeaderNames.DATE, HttpDate.now())
                 .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set("x-content-type-options", "nosniff");
         response.headers().forEach(message.headers()::set);
-        HttpUtil.setKeepAlive(message, keepAlive);
+        if (!manner.keepAlive) message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        else if (manner.isOld) message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
         return message;
     }
 

@@ -1,5 +1,6 @@
 package meridian.transport.http;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +32,22 @@ public final class Routes {
             return request -> CompletableFuture.completedFuture(answer.apply(request));
         }
 
-        /// A handler that may block or take long, and so gets a thread of its own.
+        /// A handler that may block or take long, and so gets a thread of its own. It counts as [#costly].
         static Handler blocking(Function<Request, Response> answer) {
-            return request -> CompletableFuture.supplyAsync(() -> answer.apply(request), Thread::startVirtualThread);
+            return costly(request -> CompletableFuture.supplyAsync(() -> answer.apply(request), Thread::startVirtualThread));
+        }
+
+        /// A handler whose work or answer can be far larger than its request. Each party has only a few such calls of
+        /// a route under way or unread, and the others wait for their turn.
+        static Handler costly(Handler handler) {
+            return new Costly(handler);
+        }
+    }
+
+    record Costly(Handler handler) implements Handler {
+        @Override
+        public CompletionStage<Response> handle(Request request) {
+            return handler.handle(request);
         }
     }
 
@@ -47,9 +61,19 @@ public final class Routes {
 
     private final List<Route> routes = new ArrayList<>();
 
-    /// Adds a GET route that anyone may call.
+    private final Map<Token, String> parties;
+
+    /// `parties` names whom each token's requests are charged to. It admits nobody: that is for each route's guard.
+    public Routes(Map<Token, String> parties) {
+        this.parties = Map.copyOf(parties);
+    }
+
+    /// Adds a GET route that anyone may call, and that has no parameters.
     public void get(String pattern, Handler handler) {
-        add("GET", pattern, _ -> handler);
+        add("GET", pattern, request -> {
+            request.allowOnly(Set.of());
+            return handler;
+        });
     }
 
     public void add(String method, String pattern, Guard guard) {
@@ -61,19 +85,32 @@ public final class Routes {
         return routes.stream().map(route -> route.method + " " + route.pattern).toList();
     }
 
+    Set<String> parties() {
+        return Set.copyOf(parties.values());
+    }
+
+    @Nullable
+    String partyOf(Request request) {
+        Token token = request.token();
+        return token == null ? null : parties.get(token);
+    }
+
     Handler admit(Request request) {
+        String method = request.method().equals("HEAD") ? "GET" : request.method();
         String[] segments = request.path().split("/", -1);
-        boolean pathKnown = false;
+        var allowed = new ArrayList<String>(0);
         for (Route route : routes) {
             Map<String, String> parameters = match(route.segments, segments);
             if (parameters == null) continue;
-            pathKnown = true;
-            if (!route.method.equals(request.method())) continue;
-            request.setPathParameters(parameters);
+            if (!route.method.equals(method)) {
+                allowed.add(route.method.equals("GET") ? "GET, HEAD" : route.method);
+                continue;
+            }
+            request.setRoute(route.pattern, parameters);
             return route.guard.admit(request);
         }
-        if (pathKnown) throw new HttpError(405, "method_not_allowed", "this path does not take " + request.method());
-        throw new HttpError(404, "no_such_path", "nothing is served at this path");
+        if (allowed.isEmpty()) throw new HttpError(404, "no_such_path", "nothing is served at this path");
+        throw new HttpError(405, "method_not_allowed", "this path does not take " + method, Map.of("allow", String.join(", ", allowed)));
     }
 
     private static @Nullable Map<String, String> match(String[] pattern, String[] path) {

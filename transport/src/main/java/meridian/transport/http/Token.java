@@ -35,15 +35,14 @@ public record Token(Hash hash) {
     }
 
     public static @Nullable Token shownBy(Request request) {
-        String secret = request.bearerToken();
-        return secret == null ? null : of(secret);
+        return request.token();
     }
 
     public static HttpError unauthorized() {
         return new HttpError(401, "unauthorized", "send a known token as 'Authorization: Bearer TOKEN'");
     }
 
-    private static Token of(String secret) {
+    static Token of(String secret) {
         return new Token(Hash.at(Sha256.digest().digest(secret.getBytes(UTF_8)), 0));
     }
 }

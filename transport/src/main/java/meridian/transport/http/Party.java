@@ -1,0 +1,41 @@
+package meridian.transport.http;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/// Whoever is charged for a request, with its share of the server.
+final class Party {
+    static final int COSTLY_AT_ONCE = 8;
+
+    private final Quota bytes;
+    private final Quota connections;
+    private final Executor workers;
+    private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
+
+    Party(Quota bytes, Quota connections, Executor workers) {
+        this.bytes = bytes;
+        this.connections = connections;
+        this.workers = workers;
+    }
+
+    /// Requests and their answers, from the first byte that arrives to the last that leaves.
+    Quota bytes() {
+        return bytes;
+    }
+
+    Quota connections() {
+        return connections;
+    }
+
+    /// For large bodies, which would hold up all the other connections of a socket thread.
+    Executor workers() {
+        return workers;
+    }
+
+    /// Bounds the party's [costly][Routes.Handler#costly] calls of one route.
+    Semaphore turnsAt(String route) {
+        return turns.computeIfAbsent(route, _ -> new Semaphore(COSTLY_AT_ONCE, true));
+    }
+}
