@@ -5,10 +5,13 @@ import { type Balance, verifyBalance } from "../proof/balance.js";
 import { type Receipt, verifyReceipt } from "../proof/receipt.js";
 import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
+import { Attempts } from "./attempts.js";
+import { type Floor, floorOf } from "./floor.js";
 import { plainAccount, settles, type Transfer } from "./transfer.js";
 
 export interface GatewayOptions {
-  url: string;
+  /** The bank's gateway, or all of them. */
+  url: string | readonly string[];
   token: string;
   /** The bank that the token acts for. Another bank's receipt for the same id is refused. */
   bank: string;
@@ -28,7 +31,10 @@ const uncertifiedSchema = z.object({
   message: z.string().nullish(),
 });
 
-/** The gateway's word only, since no certificate exists for these. */
+/**
+ * The gateway's word only, since no certificate exists for these. `refused` means that every attempt of this client at
+ * the id was refused.
+ */
 export type Uncertified = z.output<typeof uncertifiedSchema>;
 
 const outcomeSchema = z.union([
@@ -50,52 +56,62 @@ export class GatewayError extends Error {
   }
 }
 
+type Query = Record<string, string>;
+
 /** Time for the gateway to fetch receipts and answer, after its own timeout. */
 const GRACE_MS = 10_000;
 
 /** One bank's gateway, whose every final answer is checked against the genesis. A false one throws `Unproven`. */
 export class Gateway {
   readonly #options: GatewayOptions;
-  #height: bigint;
+  readonly #urls: string[];
+  readonly #floor: Floor;
+  readonly #attempts = new Attempts();
+  #current = 0;
 
   constructor(options: GatewayOptions) {
     this.#options = options;
-    this.#height = options.minHeight ?? 0n;
+    this.#urls = [options.url].flat().map((url) => url.replace(/\/$/, ""));
+    if (this.#urls.length === 0) throw new RangeError("there is no gateway's url");
+    this.#floor = floorOf(options.genesis);
+    this.#saw(options.minHeight ?? 0n);
   }
 
-  /** The highest certified height that this client has seen. */
+  /** The highest certified height that this program's clients of the ledger have seen, at any bank. */
   get height(): bigint {
-    return this.#height;
+    return this.#floor.height;
   }
 
   /** Sends transfers, which apply in order, and returns an outcome for each. */
   async pay(transfers: readonly Transfer[]): Promise<(ProvenReceipt | Uncertified)[]> {
-    const answer = await this.#call("POST", "transfers", { receipts: "true" }, transfers);
+    const ids = transfers.map(({ id }) => `${id}`);
+    const answer = await this.#call("POST", "transfers", { receipts: "true" }, transfers, ids);
     const answers = shaped(z.array(z.unknown()).length(transfers.length), answer);
     const outcomes = [];
     for (const [position, transfer] of transfers.entries()) {
       const outcome = await this.#outcome(transfer.id, answers[position]);
       check(!("file" in outcome) || settles(outcome, transfer), `the receipt of ${transfer.id} has other terms`);
+      if (!("file" in outcome) && outcome.status !== "pending") this.#attempts.refused(`${transfer.id}`);
       outcomes.push(outcome);
     }
-    return outcomes;
+    return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
   }
 
   /** Returns the id's earlier outcome, or a certified `cancelled`. */
   async cancel(id: string): Promise<ProvenReceipt | Uncertified> {
     const path = `transfers/${encodeURIComponent(id)}/cancel`;
-    return this.#outcome(id, await this.#call("POST", path, { receipts: "true" }));
+    return this.#ofAllAttempts(id, await this.#outcome(id, await this.#call("POST", path, { receipts: "true" })));
   }
 
   /** An id with no outcome throws the `GatewayError` `unknown_id`. Only `cancel` proves that it will never pay. */
   async receipt(id: string): Promise<ProvenReceipt> {
     const path = `transfers/${encodeURIComponent(id)}/receipt`;
-    return this.#proven(id, await this.#call("GET", path, { min_height: `${this.#height}` }));
+    return this.#proven(id, await this.#call("GET", path, { min_height: `${this.height}` }));
   }
 
   /** The account at a height no lower than any that this client had seen when the call began. */
   async balance(account: string): Promise<Balance & { file: string }> {
-    const floor = this.#height;
+    const floor = this.height;
     const query = { proof: "true", min_height: `${floor}` };
     const answer = await this.#call("GET", `accounts/${encodeURIComponent(account)}`, query);
     const { proof } = shaped(z.object({ proof: z.unknown() }), answer);
@@ -111,31 +127,61 @@ export class Gateway {
     return outcome.receipt === null ? this.receipt(id) : this.#proven(id, outcome.receipt);
   }
 
+  #ofAllAttempts(id: string, outcome: ProvenReceipt | Uncertified): ProvenReceipt | Uncertified {
+    if (outcome.status !== "refused" || !this.#attempts.mayApply(id)) return outcome;
+    return { status: "pending", reason: outcome.reason };
+  }
+
   #proven(id: string, json: unknown): ProvenReceipt {
     const receipt = verifyReceipt(json, this.#options.genesis);
     const isOwn = receipt.id === id.toLowerCase() && receipt.bank === this.#options.bank;
     check(isOwn, `the receipt is for ${receipt.id} of ${receipt.bank}`);
+    this.#attempts.certified(id);
     return this.#accept(receipt, json);
   }
 
+  #saw(height: bigint): void {
+    if (height > this.#floor.height) this.#floor.height = height;
+  }
+
   #accept<T extends { height: bigint }>(proven: T, json: unknown): T & { file: string } {
-    if (proven.height > this.#height) this.#height = proven.height;
+    this.#saw(proven.height);
     return { ...proven, file: `${stringify(json, null, 2)}\n` };
   }
 
-  async #call(method: string, path: string, query: Record<string, string>, body?: unknown): Promise<unknown> {
-    const { url, token, timeoutMs = 10_000 } = this.#options;
-    const parameters = new URLSearchParams({ ...query, timeout_ms: `${timeoutMs}` });
-    const response = await fetch(`${url.replace(/\/$/, "")}/v1/${path}?${parameters}`, {
+  /**
+   * Stays with one gateway, and sends the same call to the next if that one is out of reach or cannot serve it.
+   * `paying` are the ids that the call may pay.
+   */
+  async #call(method: string, path: string, query: Query, body?: unknown, paying: string[] = []): Promise<unknown> {
+    const first = this.#current;
+    for (let tried = 1; ; tried++) {
+      const position = (first + tried - 1) % this.#urls.length;
+      const isLast = tried === this.#urls.length;
+      for (const id of paying) this.#attempts.begin(id);
+      const reply = await this.#fetch(`${this.#urls[position]}/v1/${path}`, method, query, body).catch((error) => {
+        if (isLast) throw error;
+      });
+      if (reply === undefined) continue;
+      if (reply.status >= 400 && reply.status < 500) for (const id of paying) this.#attempts.refused(id);
+      if (reply.status >= 500 && !isLast) continue;
+      this.#current = position;
+      const answer = parseJson(reply.text);
+      const failure = failureSchema.safeParse(answer).data;
+      if (failure) throw new GatewayError(failure.error, failure.message);
+      return answer;
+    }
+  }
+
+  async #fetch(url: string, method: string, query: Query, body: unknown): Promise<{ status: number; text: string }> {
+    const { token, timeoutMs = 10_000 } = this.#options;
+    const response = await fetch(`${url}?${new URLSearchParams({ ...query, timeout_ms: `${timeoutMs}` })}`, {
       method,
       headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
       body: stringify(body),
       redirect: "error",
       signal: AbortSignal.timeout(timeoutMs + GRACE_MS),
     });
-    const answer = parseJson(await response.text());
-    const failure = failureSchema.safeParse(answer).data;
-    if (failure) throw new GatewayError(failure.error, failure.message);
-    return answer;
+    return { status: response.status, text: await response.text() };
   }
 }

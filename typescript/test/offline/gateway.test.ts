@@ -1,10 +1,17 @@
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import { beforeEach, type TestContext, test } from "node:test";
+import { floorOf } from "../../src/gateway/floor.js";
 import { Gateway, type GatewayOptions } from "../../src/index.js";
 import { genesis, vector } from "../vectors.js";
 
 const transfer = { id: "01234567-89ab-4cde-8000-00000000003b", from: "B001-1", to: "B002-2", amount: "0.01" };
 const applied = (receipt: string) => `[{"status": "applied", "receipt": ${receipt}}]`;
+
+const refused = `[{"status": "refused", "reason": "no_quorum", "scope": "attempt"}]`;
+
+beforeEach(() => {
+  floorOf(genesis).height = 0n;
+});
 
 function gatewaySaying(t: TestContext, answers: string[], options: Partial<GatewayOptions> = {}): Gateway {
   t.mock.method(globalThis, "fetch", async () => new Response(answers.shift()));
@@ -43,4 +50,34 @@ test("a balance of another account, or below a height already seen, is refused",
   assert.equal((await gateway.balance("B001-1")).height, 15n);
   await gateway.receipt("01234567-89ab-4cde-8000-000000000076");
   await assert.rejects(gateway.balance("B001-1"), /below 25/);
+});
+
+test("a transfer is refused only if every attempt was", async (t) => {
+  const pending = `[{"status": "pending", "reason": "timeout"}]`;
+  const gateway = gatewaySaying(t, [refused, refused, pending, refused, applied(vector("valid/transfer.json"))]);
+  const statuses = [];
+  for (let attempt = 0; attempt < 5; attempt++) statuses.push((await gateway.pay([transfer]))[0]?.status);
+  assert.deepEqual(statuses, ["refused", "refused", "pending", "pending", "applied"]);
+});
+
+test("a call goes on to the next gateway, whose refusal does not speak for the lost attempt", async (t) => {
+  const asked: string[] = [];
+  t.mock.method(globalThis, "fetch", async (url: string) => {
+    asked.push(new URL(url).host);
+    if (url.includes("first")) throw new TypeError("fetch failed");
+    return new Response(refused);
+  });
+  const url = ["http://first.invalid", "http://second.invalid"];
+  const gateway = new Gateway({ url, token: "token", bank: "B001", genesis });
+  assert.equal((await gateway.pay([transfer]))[0]?.status, "pending");
+  assert.equal((await gateway.pay([{ ...transfer, id: crypto.randomUUID() }]))[0]?.status, "refused");
+  assert.deepEqual(asked, ["first.invalid", "second.invalid", "second.invalid"]);
+});
+
+test("a height seen at one bank is the floor at every other", async (t) => {
+  await gatewaySaying(t, [vector("valid/third-epoch.json")]).receipt("01234567-89ab-4cde-8000-000000000076");
+  const other = new Gateway({ url: "http://other.invalid", token: "token", bank: "B002", genesis: { ...genesis } });
+  const fetched = t.mock.method(globalThis, "fetch", async (_: string) => new Response("{}"));
+  await assert.rejects(other.balance("B002-1"));
+  assert.match(`${fetched.mock.calls[0]?.arguments[0]}`, /min_height=25&/);
 });
