@@ -44,7 +44,7 @@ import meridian.transport.process.StartupException;
 /// A running gateway for one or more banks, with its HTTP server. Another program may host one in its own JVM.
 public final class GatewayProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(GatewayProcess.class.getName());
-    private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 128 << 20, 16_384, 120_000);
+    private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 120 << 20, 16_384, 120_000);
     private static final int BANKS_OPENED_AT_ONCE = 8;
 
     private final Resources resources = new Resources();
@@ -86,7 +86,9 @@ public final class GatewayProcess implements AutoCloseable {
         }
         DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), known);
         var metrics = new Metrics(data);
-        var api = new Api(settings.http().isLoopback(), metrics);
+        var banks = new HashMap<Token, String>();
+        for (HostedBank bank : settings.banks()) bank.grants().forEach(grant -> banks.put(tokens.get(grant), bank.bank()));
+        var api = new Api(settings.http().isLoopback(), metrics, banks);
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
