@@ -87,7 +87,8 @@ public final class GatewayProcess implements AutoCloseable {
         DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), known);
         var metrics = new Metrics(data);
         var banks = new HashMap<Token, String>();
-        for (HostedBank bank : settings.banks()) bank.grants().forEach(grant -> banks.put(tokens.get(grant), bank.bank()));
+        for (HostedBank bank : settings.banks())
+            bank.grants().forEach(grant -> banks.put(tokens.get(grant), bank.bank()));
         var api = new Api(settings.http().isLoopback(), metrics, banks);
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));

@@ -80,7 +80,13 @@ public final class Api {
         route(method, pattern, scopes, parameters, false, endpoint);
     }
 
-    private void route(String method, String pattern, List<Scope> scopes, Set<String> parameters, boolean isCostly, Endpoint endpoint) {
+    private void route(
+            String method,
+            String pattern,
+            List<Scope> scopes,
+            Set<String> parameters,
+            boolean isCostly,
+            Endpoint endpoint) {
         boolean isLogged = scopes.contains(Scope.OPERATE);
         routes.add(method, pattern, head -> {
             Caller caller = authorize(head, scopes);

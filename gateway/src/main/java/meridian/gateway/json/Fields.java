@@ -11,7 +11,7 @@ import tools.jackson.core.JsonToken;
 public final class Fields {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final int MAX_DIGITS = 18;
- private static final List<String> FLAGS = List.of("linked");
+    private static final List<String> FLAGS = List.of("linked");
 
     private final List<String> names;
     private final @Nullable JsonToken[] kinds;

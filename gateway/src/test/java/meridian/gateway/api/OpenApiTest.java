@@ -3,9 +3,9 @@ package meridian.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Map;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeSet;
 import meridian.transport.http.Response;
 import meridian.transport.metrics.Metrics;
@@ -25,6 +25,9 @@ class OpenApiTest {
             else if (line.matches(" {4}(get|post|put|delete):"))
                 described.add(key.toUpperCase(Locale.ROOT) + " " + path);
         }
-        assertEquals(new TreeSet<>(new Api(true, new Metrics(data), Map.of()).routes().describe()), described);
+        assertEquals(
+                new TreeSet<>(
+                        new Api(true, new Metrics(data), Map.of()).routes().describe()),
+                described);
     }
 }

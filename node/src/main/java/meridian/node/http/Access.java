@@ -1,10 +1,10 @@
 package meridian.node.http;
 
-import meridian.transport.http.Audit;
-import java.util.Set;
-import java.util.Map;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import meridian.transport.http.Audit;
 import meridian.transport.http.HttpError;
 import meridian.transport.http.HttpSettings;
 import meridian.transport.http.Request;

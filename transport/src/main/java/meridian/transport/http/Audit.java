@@ -1,10 +1,10 @@
 package meridian.transport.http;
 
-import java.time.Duration;
-import meridian.protocol.flow.TokenBucket;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.protocol.flow.TokenBucket;
 import meridian.transport.http.Routes.Handler;
 
 /// The log of privileged calls: who asked for what, and what came of it. A call is logged before it is acted on too,

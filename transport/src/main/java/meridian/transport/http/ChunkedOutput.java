@@ -1,12 +1,12 @@
 package meridian.transport.http;
 
-import java.time.Duration;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Objects;
 
 /// A response body as a blocking stream. At most one chunk is in flight while the next is filled.

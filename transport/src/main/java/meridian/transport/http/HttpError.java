@@ -10,18 +10,22 @@ public final class HttpError extends RuntimeException {
     private final Map<String, String> headers;
 
     public HttpError(int status, String code, String message) {
-        this(status, code, message, switch (status) {
-            case 401 -> Map.of("www-authenticate", "Bearer");
-            case 429, 503 -> Map.of("retry-after", "1");
-            default -> Map.of();
-        });
+        this(
+                status,
+                code,
+                message,
+                switch (status) {
+                    case 401 -> Map.of("www-authenticate", "Bearer");
+                    case 429, 503 -> Map.of("retry-after", "1");
+                    default -> Map.of();
+                });
     }
 
     HttpError(int status, String code, String message, Map<String, String> headers) {
         super(message, null, false, false);
         this.status = status;
         this.code = code;
- this.headers = headers;
+        this.headers = headers;
     }
 
     /// The status with which a handler's failure is answered.

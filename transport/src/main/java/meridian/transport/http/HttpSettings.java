@@ -1,11 +1,11 @@
 package meridian.transport.http;
 
-import meridian.transport.process.StartupException;
 import java.nio.file.Path;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.transport.io.Addresses;
 import meridian.transport.process.SettingsFile;
+import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

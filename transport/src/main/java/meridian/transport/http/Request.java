@@ -1,16 +1,17 @@
 package meridian.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.netty.handler.codec.http.HttpVersion;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.util.regex.Pattern;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// A request as a handler sees it. It may be kept and read from any thread.
@@ -22,9 +23,9 @@ public final class Request {
 
     private final HttpRequest head;
     private Executor thread;
- private String route = "";
- private int weight = 1;
- private final @Nullable Token token;
+    private String route = "";
+    private int weight = 1;
+    private final @Nullable Token token;
     private final String path;
     private final Map<String, List<String>> query;
     private Map<String, String> pathParameters = Map.of();
@@ -144,7 +145,8 @@ public final class Request {
 
     /// Refuses a body that says anything, for a call that would not read it.
     public void requireNoBody() {
-        if (body.length == 0 || (body.length < 16 && new String(body, UTF_8).matches("\\s*(\\{\\s*}|null)?\\s*"))) return;
+        if (body.length == 0 || (body.length < 16 && new String(body, UTF_8).matches("\\s*(\\{\\s*}|null)?\\s*")))
+            return;
         throw new HttpError(400, "unexpected_body", "this call takes no body; its parameters go in the URL");
     }
 

@@ -1,7 +1,5 @@
 package meridian.transport.http;
 
-import java.time.Duration;
-import java.util.concurrent.CompletionStage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -11,6 +9,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import meridian.protocol.flow.TokenBucket;
@@ -37,7 +37,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final PausingDecoder decoder;
     private final ResponseWriter responses;
     private final ReadDeadline deadline;
-    private final TokenBucket uncharged = new TokenBucket(UNCHARGED_PER_SECOND, Duration.ofSeconds(1), System.nanoTime());
+    private final TokenBucket uncharged =
+            new TokenBucket(UNCHARGED_PER_SECOND, Duration.ofSeconds(1), System.nanoTime());
 
     /// Whose connection it is: the first party that showed a token on it.
     private @Nullable Party owner;
@@ -48,7 +49,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private boolean isPaced;
     private boolean isLast;
 
-    RequestReader(Routes routes, HttpLimits limits, Shares shares, Lobby lobby, Channel channel, PausingDecoder decoder) {
+    RequestReader(
+            Routes routes, HttpLimits limits, Shares shares, Lobby lobby, Channel channel, PausingDecoder decoder) {
         this.routes = routes;
         this.limits = limits;
         this.shares = shares;
@@ -63,7 +65,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     public void handlerAdded(ChannelHandlerContext context) {
         lobby.enter(channel);
         long period = limits.patience().toNanos() / 4;
-        Future<?> watch = channel.eventLoop().scheduleWithFixedDelay(this::checkTime, period, period, TimeUnit.NANOSECONDS);
+        Future<?> watch =
+                channel.eventLoop().scheduleWithFixedDelay(this::checkTime, period, period, TimeUnit.NANOSECONDS);
         var _ = channel.closeFuture().addListener(_ -> {
             watch.cancel(false);
             decoder.discardTheRest();

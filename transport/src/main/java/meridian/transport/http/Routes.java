@@ -1,10 +1,10 @@
 package meridian.transport.http;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -34,7 +34,8 @@ public final class Routes {
 
         /// A handler that may block or take long, and so gets a thread of its own. It counts as [#costly].
         static Handler blocking(Function<Request, Response> answer) {
-            return costly(request -> CompletableFuture.supplyAsync(() -> answer.apply(request), Thread::startVirtualThread));
+            return costly(
+                    request -> CompletableFuture.supplyAsync(() -> answer.apply(request), Thread::startVirtualThread));
         }
 
         /// A handler whose work or answer can be far larger than its request. Each party has only a few such calls of
@@ -110,7 +111,11 @@ public final class Routes {
             return route.guard.admit(request);
         }
         if (allowed.isEmpty()) throw new HttpError(404, "no_such_path", "nothing is served at this path");
-        throw new HttpError(405, "method_not_allowed", "this path does not take " + method, Map.of("allow", String.join(", ", allowed)));
+        throw new HttpError(
+                405,
+                "method_not_allowed",
+                "this path does not take " + method,
+                Map.of("allow", String.join(", ", allowed)));
     }
 
     private static @Nullable Map<String, String> match(String[] pattern, String[] path) {

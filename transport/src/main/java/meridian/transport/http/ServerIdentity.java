@@ -46,7 +46,8 @@ final class ServerIdentity {
     /// The kinds of key that the TLS library can serve with.
     private static String signatureFor(PublicKey key) throws KeyException {
         if (key.getAlgorithm().equals("EC")) return "SHA256withECDSA";
-        if (key.getAlgorithm().equals("RSA") && ((RSAPublicKey) key).getModulus().bitLength() >= MIN_RSA_BITS) {
+        if (key.getAlgorithm().equals("RSA")
+                && ((RSAPublicKey) key).getModulus().bitLength() >= MIN_RSA_BITS) {
             return "SHA256withRSA";
         }
         throw new KeyException("this " + key.getAlgorithm() + " key cannot serve; use RSA of 2048 bits or more, or"

@@ -31,18 +31,26 @@ final class Shares {
         lobbySeats = (int) (wantedLobby * scale);
         connections = (int) (limits.connections() * scale);
         if (scale < 1) {
-            LOG.log(Level.WARNING, "this process may open only " + openFiles + " files, so it takes " + connections
-                    + " HTTP connections in place of " + limits.connections());
+            LOG.log(
+                    Level.WARNING,
+                    "this process may open only " + openFiles + " files, so it takes " + connections
+                            + " HTTP connections in place of " + limits.connections());
         }
         int ownConnections = connections / 2 / Math.max(1, names.size());
         var commonConnections = new AtomicLong(connections - (long) ownConnections * names.size());
         var commonBytes = new AtomicLong(limits.commonBytes());
         long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
         for (String name : names) {
-            parties.put(name, new Party(new Quota(ownBytes, commonBytes), new Quota(ownConnections, commonConnections), threads("http-" + name, Integer.MAX_VALUE)));
+            parties.put(
+                    name,
+                    new Party(
+                            new Quota(ownBytes, commonBytes),
+                            new Quota(ownConnections, commonConnections),
+                            threads("http-" + name, Integer.MAX_VALUE)));
         }
         var nothing = new AtomicLong();
-        strangers = new Party(new Quota(ownBytes, nothing), new Quota(0, nothing), threads("http-strangers", Integer.MAX_VALUE));
+        strangers = new Party(
+                new Quota(ownBytes, nothing), new Quota(0, nothing), threads("http-strangers", Integer.MAX_VALUE));
     }
 
     static long openFileLimit() {
@@ -55,7 +63,12 @@ final class Shares {
     static Executor threads(String name, int queueLength) {
         int count = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
         var pool = new ThreadPoolExecutor(
-                count, count, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(queueLength), new DefaultThreadFactory(name, true));
+                count,
+                count,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(queueLength),
+                new DefaultThreadFactory(name, true));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -2,27 +2,25 @@ package meridian.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.InputStreamReader;
 import java.io.BufferedReader;
-import java.net.SocketException;
-import java.util.List;
-import java.util.Map;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import meridian.protocol.roster.Address;
 import meridian.transport.FreePorts;
@@ -31,6 +29,8 @@ import meridian.transport.io.IoThreads;
 import meridian.transport.process.StartupException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpServerTest {
     private static final HttpLimits LIMITS = new HttpLimits(1000, 1500, 16, 60_000);
@@ -60,7 +60,8 @@ class HttpServerTest {
             return Response.text(200, "text/plain", request.pathParameter("word"));
         }));
         routes.add(
-                "GET", "/stream",
+                "GET",
+                "/stream",
                 _ -> Handler.immediate(request -> Response.stream("text/plain", out -> {
                     out.write(new byte[3_000_000]);
                     if (request.queryFlag("fail")) throw new IOException("the source failed");
@@ -91,8 +92,7 @@ class HttpServerTest {
 
     @Test
     void pipelinedAnswersKeepTheOrderOfTheirRequests() throws Exception {
-        String answers =
-                exchange("POST /slow HTTP/1.1\r\n" + HEADERS + "\r\nGET /release/second HTTP/1.1\r\n" + LAST);
+        String answers = exchange("POST /slow HTTP/1.1\r\n" + HEADERS + "\r\nGET /release/second HTTP/1.1\r\n" + LAST);
         assertTrue(answers.contains("first") && answers.indexOf("first") < answers.indexOf("second"), answers);
     }
 
@@ -138,7 +138,10 @@ class HttpServerTest {
     @Test
     void nothingBehindTheLastRequestIsActedOn() throws Exception {
         String behind = "POST /slow HTTP/1.1\r\n" + HEADERS + "\r\n";
-        for (String last : List.of("GET /stream HTTP/1.1\r\n" + LAST, "GET /nothing HTTP/1.1\r\n" + LAST, "GET /nothing HTTP/1.0\r\n\r\n")) {
+        for (String last : List.of(
+                "GET /stream HTTP/1.1\r\n" + LAST,
+                "GET /nothing HTTP/1.1\r\n" + LAST,
+                "GET /nothing HTTP/1.0\r\n\r\n")) {
             assertTrue(exchange(last + behind).contains("connection: close"));
         }
         assertFalse(slowStarted.isDone());
@@ -167,7 +170,8 @@ class HttpServerTest {
 
     @Test
     void keepAliveIsConfirmedToACallerOfHttp10() throws Exception {
-        String answers = exchange("GET /release/a HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET /release/b HTTP/1.0\r\n\r\n");
+        String answers =
+                exchange("GET /release/a HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET /release/b HTTP/1.0\r\n\r\n");
         assertTrue(answers.matches("(?s).*connection: keep-alive.*connection: close.*"), answers);
     }
 
@@ -191,8 +195,14 @@ class HttpServerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "Host: a\r\nHost: b\r\n", HEADERS + "Authorization: Bearer other\r\n",
-        HEADERS + "Transfer-Encoding: gzip, chunked\r\n", HEADERS + "Content-Length: 1\r\nContent-Length: 2\r\n"})
+    @ValueSource(
+            strings = {
+                "",
+                "Host: a\r\nHost: b\r\n",
+                HEADERS + "Authorization: Bearer other\r\n",
+                HEADERS + "Transfer-Encoding: gzip, chunked\r\n",
+                HEADERS + "Content-Length: 1\r\nContent-Length: 2\r\n"
+            })
     void aHeadThatCouldBeReadInTwoWaysIsRefused(String headers) throws Exception {
         assertTrue(exchange("POST /slow HTTP/1.1\r\n" + headers + "\r\n").startsWith("HTTP/1.1 400"));
         assertFalse(slowStarted.isDone());
@@ -213,14 +223,16 @@ class HttpServerTest {
     @Test
     void whatARouteWouldIgnoreIsRefused() throws Exception {
         assertTrue(send(to("/release/word?loud=true")).body().contains("bad_parameter"));
-        assertTrue(send(to("/release/word").method("GET", BodyPublishers.ofString("{\"min_height\": 9}"))).body().contains("unexpected_body"));
+        assertTrue(send(to("/release/word").method("GET", BodyPublishers.ofString("{\"min_height\": 9}")))
+                .body()
+                .contains("unexpected_body"));
     }
 
     @Test
     void plainHttpIsRefusedOffLoopback() {
         var everywhere = new HttpSettings(new Address("0.0.0.0", address.port()), null);
-        var refusal =
-                assertThrows(StartupException.class, () -> new HttpServer(threads, everywhere, LIMITS, new Routes(Map.of())));
+        var refusal = assertThrows(
+                StartupException.class, () -> new HttpServer(threads, everywhere, LIMITS, new Routes(Map.of())));
         assertEquals("tls_required", refusal.code());
     }
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -18,7 +19,6 @@ import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
-import java.nio.charset.StandardCharsets;
 import meridian.transport.FreePorts;
 import meridian.transport.io.IoThreads;
 import meridian.transport.process.SecretFiles;
@@ -50,9 +50,12 @@ class ServerIdentityTest {
         client.init(null, trust.getTrustManagers(), null);
         try (var threads = new IoThreads("http", 1);
                 var _ = new HttpServer(threads, settings, new HttpLimits(1, 0, 16, 60_000), new Routes(Map.of()));
-                var socket = (SSLSocket) client.getSocketFactory().createSocket(settings.listen().host(), settings.listen().port())) {
+                var socket = (SSLSocket) client.getSocketFactory()
+                        .createSocket(
+                                settings.listen().host(), settings.listen().port())) {
             socket.setSoTimeout(30_000);
-            socket.getOutputStream().write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".repeat(2).getBytes(StandardCharsets.UTF_8));
+            socket.getOutputStream()
+                    .write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".repeat(2).getBytes(StandardCharsets.UTF_8));
             socket.shutdownOutput();
             String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             assertEquals(3, answers.split("no_such_path", -1).length, answers);
@@ -73,7 +76,9 @@ class ServerIdentityTest {
     }
 
     private static void assertRefused(HttpSettings settings) {
-        assertEquals("bad_tls_files", assertThrows(StartupException.class, settings::check).code());
+        assertEquals(
+                "bad_tls_files",
+                assertThrows(StartupException.class, settings::check).code());
     }
 
     private static KeyPair generate(String kind) throws Exception {
@@ -87,8 +92,10 @@ class ServerIdentityTest {
         var name = new X500Name("CN=test");
         var from = Date.from(Instant.EPOCH);
         var until = Date.from(Instant.now().plusSeconds(3600));
-        byte[] certificate = new JcaX509v3CertificateBuilder(name, BigInteger.ONE, from, until, name, certified.getPublic())
-                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(generate("secp256r1").getPrivate()))
+        byte[] certificate = new JcaX509v3CertificateBuilder(
+                        name, BigInteger.ONE, from, until, name, certified.getPublic())
+                .build(new JcaContentSignerBuilder("SHA256withECDSA")
+                        .build(generate("secp256r1").getPrivate()))
                 .getEncoded();
         Files.writeString(dir.resolve("pem"), pem("CERTIFICATE", certificate));
         SecretFiles.create(dir.resolve("key"), pem("PRIVATE KEY", key.getEncoded()));
@@ -96,6 +103,7 @@ class ServerIdentityTest {
     }
 
     private static String pem(String type, byte[] content) {
-        return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(type, Base64.getMimeEncoder().encodeToString(content), type);
+        return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+                .formatted(type, Base64.getMimeEncoder().encodeToString(content), type);
     }
 }

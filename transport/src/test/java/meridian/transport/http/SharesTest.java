@@ -2,7 +2,6 @@ package meridian.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -55,7 +54,8 @@ class SharesTest {
     @Test
     void unreadCostlyAnswersAreFewHoweverManyArePipelined() throws Exception {
         serve(1L << 30, LONG, SHORT, Long.MAX_VALUE);
-        for (int i = 0; i < Party.COSTLY_AT_ONCE; i++) send(head("GET /feed", "greedy", 0).repeat(128));
+        for (int i = 0; i < Party.COSTLY_AT_ONCE; i++)
+            send(head("GET /feed", "greedy", 0).repeat(128));
         await(() -> pagesMade.get() == Party.COSTLY_AT_ONCE);
 
         assertEquals(429, status(send(head("GET /feed", "greedy", 0))));
@@ -94,7 +94,9 @@ class SharesTest {
     @Test
     void aTrickleKeepsNeitherAHeadNorABodyAlive() throws Exception {
         serve(0, LONG, SHORT, Long.MAX_VALUE);
-        for (String start : new String[] {"GET /health HTTP/1.1\r\nX: ", head("POST /pay", "greedy", 9999), head("POST /nothing", "", 9999)}) {
+        for (String start : new String[] {
+            "GET /health HTTP/1.1\r\nX: ", head("POST /pay", "greedy", 9999), head("POST /nothing", "", 9999)
+        }) {
             Socket slow = send(start);
             assertThrows(IOException.class, () -> {
                 while (true) {
@@ -118,7 +120,8 @@ class SharesTest {
         var strangers = new Socket[100];
         for (int i = 0; i < strangers.length; i++) strangers[i] = send("");
 
-        for (int i = 25; i < 75; i++) assertEquals(-1, strangers[i].getInputStream().read());
+        for (int i = 25; i < 75; i++)
+            assertEquals(-1, strangers[i].getInputStream().read());
         assertEquals(200, status(send(head("GET /health", "", 0))));
         assertEquals(200, pay("good", 100));
         old.getOutputStream().write(head("POST /pay", "good", 0).getBytes(UTF_8));
@@ -147,7 +150,8 @@ class SharesTest {
     }
 
     private static String head(String line, String token, int bodyBytes) {
-        return "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n".formatted(line, token, bodyBytes);
+        return "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(line, token, bodyBytes);
     }
 
     private Socket send(String text) throws IOException {
