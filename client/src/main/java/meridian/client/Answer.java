@@ -7,7 +7,8 @@ import meridian.protocol.operation.Outcome;
 /// @param reason a stable code, or empty
 /// @param height of the block that holds it, or 0 if the status is not certified
 /// @param index its position among that block's operations
-/// @param replayed the outcome is that of an earlier attempt with the same id
+/// @param replayed of a certified answer: the outcome may have been reported before. It is false at most once for an
+///     id, and unless something fails, exactly once
 public record Answer(Status status, String reason, long height, int index, boolean replayed) {
     public static Answer certified(Outcome outcome, long height, int index, boolean replayed) {
         return new Answer(Status.of(outcome), outcome.reason(), height, index, replayed);
@@ -15,6 +16,11 @@ public record Answer(Status status, String reason, long height, int index, boole
 
     public static Answer uncertified(Status status, String reason) {
         return new Answer(status, reason, 0, 0, false);
+    }
+
+    /// What this means for an operation of which another attempt may still apply: see [Attempts].
+    public Answer besideOpenAttempt() {
+        return status == Status.REFUSED ? uncertified(Status.PENDING, reason) : this;
     }
 
     public boolean isApplied() {

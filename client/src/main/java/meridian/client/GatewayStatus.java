@@ -2,6 +2,8 @@ package meridian.client;
 
 /// A moment in a gateway's life, for health checks and metrics.
 ///
+/// @param problem why the bank cannot pay through this gateway, or empty if it can: `no_quorum`, `bank_suspended`,
+///     `key_not_in_force`, `chain_stuck`, or the state if that is `opening`, `halted` or `stopped`
 /// @param quorum whether a new certificate arrived recently enough to accept writes
 /// @param height the highest certified height seen
 /// @param indexedBatches how much of the bank's chain this gateway knows
@@ -10,10 +12,15 @@ package meridian.client;
 /// @param batchesInFlight signed, but not yet certified
 public record GatewayStatus(
         GatewayState state,
+        String problem,
         boolean quorum,
         long epoch,
         long height,
         long indexedBatches,
         long chainBatches,
         int waitingOperations,
-        int batchesInFlight) {}
+        int batchesInFlight) {
+    public boolean canPay() {
+        return problem.isEmpty();
+    }
+}

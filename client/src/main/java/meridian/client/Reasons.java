@@ -11,6 +11,15 @@ public final class Reasons {
     /// Pending: the caller's time ran out first.
     public static final String TIMEOUT = "timeout";
 
+    /// Refused or pending: the consortium has suspended the bank.
+    public static final String BANK_SUSPENDED = "bank_suspended";
+
+    /// Refused or pending: this gateway's payment key was revoked, or has not been added.
+    public static final String KEY_NOT_IN_FORCE = "key_not_in_force";
+
+    /// Pending: the ledger goes on, but for seconds has taken nothing of this bank's.
+    public static final String CHAIN_STUCK = "chain_stuck";
+
     /// Pending: another gateway writes for the bank, so this one cannot know about earlier attempts.
     public static final String NOT_THE_WRITER = "not_the_writer";
 
@@ -24,4 +33,9 @@ public final class Reasons {
     public static final String LINKED_ID_REUSED = "linked_id_reused";
 
     private Reasons() {}
+
+    /// Whether sending again to the same gateway is of no use until somebody has acted.
+    public static boolean needsOperator(String reason) {
+        return reason.equals(BANK_SUSPENDED) || reason.equals(KEY_NOT_IN_FORCE);
+    }
 }

@@ -17,7 +17,7 @@ public enum Status {
     CANCELLED,
     /// It may yet apply. Send it again with the same id, or cancel it.
     PENDING,
-    /// Never signed, so it is safe to retry or to drop.
+    /// This attempt was never signed. Another with the same id may still apply: see [Attempts].
     REFUSED,
     /// The id was used with other fields. Nothing changed.
     CONFLICT,

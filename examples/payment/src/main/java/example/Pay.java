@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.ClientSettings;
-import meridian.client.Status;
+import meridian.client.Reasons;
 import meridian.client.core.Gateway;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
@@ -56,12 +56,14 @@ public final class Pay {
         }
     }
 
-    /// Pending does not mean failed: the transfer may still apply, and sending it again is how to find out.
+    /// Neither `pending` nor `refused` means failed. A refusal speaks for one attempt, and an earlier run of this
+    /// program may have made another. So only a certified outcome ends the transfer, and to give it up one cancels its
+    /// id.
     private static Answer settle(Gateway gateway, Operation transfer) throws InterruptedException {
         while (true) {
             Answer answer = gateway.submit(transfer, TIMEOUT).join();
-            if (answer.status() != Status.PENDING && answer.status() != Status.REFUSED) return answer;
-            System.err.println(answer.status().label() + " (" + answer.reason() + "); trying again");
+            if (!answer.status().isOpen() || Reasons.needsOperator(answer.reason())) return answer.besideOpenAttempt();
+            System.err.println(answer.describe() + "; trying again");
             Thread.sleep(Duration.ofSeconds(1));
         }
     }

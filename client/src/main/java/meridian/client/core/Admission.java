@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.UUID;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
     /// Why new ids are turned away.
     record Denial(Status status, String reason) {
-        static final Denial NO_QUORUM = new Denial(Status.REFUSED, Reasons.NO_QUORUM);
-        static final Denial OVERLOADED = new Denial(Status.REFUSED, Reasons.OVERLOADED);
         static final Denial NOT_THE_WRITER = new Denial(Status.PENDING, Reasons.NOT_THE_WRITER);
     }
 
@@ -23,15 +22,18 @@ final class Admission {
 
     private final GatewayStore store;
     private final Outbox outbox;
+    private final Untold untold;
     private final Submission submission;
     private final @Nullable Denial denial;
     private final byte[] packed;
     private final OperationCursor cursor;
     private int position;
 
-    private Admission(GatewayStore store, Outbox outbox, Submission submission, @Nullable Denial denial) {
+    private Admission(
+            GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
         this.store = store;
         this.outbox = outbox;
+        this.untold = callers.untold();
         this.submission = submission;
         this.denial = denial;
         packed = submission.operations();
@@ -40,8 +42,9 @@ final class Admission {
 
     /// Answers or queues every position that has no answer yet. One denial covers the whole submission, so that no
     /// operation overtakes an earlier one that was turned away.
-    static void admit(GatewayStore store, Outbox outbox, Submission submission, @Nullable Denial denial) {
-        new Admission(store, outbox, submission, denial).run();
+    static void admit(
+            GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
+        new Admission(store, outbox, callers, submission, denial).run();
     }
 
     private void run() {
@@ -110,21 +113,31 @@ final class Admission {
         if (handle != OpenIds.ABSENT) {
             Parcel parcel = open.parcel(handle);
             int slot = open.slot(handle);
-            if (isCancel() || parcel.holds(slot, packed, cursor) || parcel.isCancel(slot)) {
-                parcel.await(slot, submission, position, true);
-            } else {
+            Link link = parcel.result();
+            if (!isCancel() && !parcel.holds(slot, packed, cursor) && !parcel.isCancel(slot)) {
                 submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
+            } else if (link == null) {
+                parcel.await(slot, submission, position);
+            } else {
+                tell(
+                        link.outcomes().get(slot),
+                        link.result().height(),
+                        link.result().firstIndex() + slot);
             }
             return true;
         }
         var entry = store.find(cursor.idHigh(), cursor.idLow(), packed, cursor.start(), cursor.end());
         if (entry == null) return false;
         if (isCancel() || entry.sameFields() || entry.outcome() == Outcome.CANCELLED) {
-            submission.certify(position, entry.outcome(), entry.height(), entry.index(), true);
+            tell(entry.outcome(), entry.height(), entry.index());
         } else {
             submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
         }
         return true;
+    }
+
+    private void tell(Outcome outcome, long height, int index) {
+        submission.certify(position, outcome, height, index, !untold.take(height, index));
     }
 
     private boolean isCancel() {

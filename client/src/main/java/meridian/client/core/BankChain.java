@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.core.ChainPages.Page;
 import meridian.client.core.GatewayStore.Marker;
+import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
@@ -27,6 +28,9 @@ final class BankChain {
 
         /// The next batch of the chain was pulled. The listener must [#append] it.
         void pulled(Link link, Certificate<Commit> certificate);
+
+        /// A proven head, at or past the end of this chain.
+        void sawHead(ChainHead head);
 
         /// A page has been taken, or the head has been seen.
         void advanced();
@@ -131,6 +135,7 @@ final class BankChain {
         }
         headSeen = true;
         knownLength = Math.max(knownLength, sequence);
+        listener.sawHead(state.head());
         listener.advanced();
     }
 

@@ -2,7 +2,7 @@ package meridian.client.core;
 
 import java.util.LinkedHashSet;
 import java.util.List;
-import meridian.client.Reasons;
+import java.util.function.Supplier;
 import meridian.protocol.port.Loop;
 
 /// The submissions whose callers still wait, in order of arrival. One timer serves all their deadlines, since a
@@ -11,13 +11,21 @@ final class Callers {
     private static final long LEAST_SWEEP_GAP_NANOS = 5_000_000;
 
     private final Loop loop;
+    private final Supplier<String> whyUnanswered;
+    private final Untold untold = new Untold();
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
     private int operations;
     private boolean sweepPlanned;
     private long sweepNanos;
 
-    Callers(Loop loop) {
+    /// @param whyUnanswered the reason to give those whose time runs out
+    Callers(Loop loop, Supplier<String> whyUnanswered) {
         this.loop = loop;
+        this.whyUnanswered = whyUnanswered;
+    }
+
+    Untold untold() {
+        return untold;
     }
 
     /// The size of all waiting submissions together.
@@ -65,7 +73,7 @@ final class Callers {
         sweepPlanned = false;
         long now = loop.nanoTime();
         for (var submission : waiting()) {
-            if (submission.deadlineNanos() - now <= 0) leavePending(submission, Reasons.TIMEOUT);
+            if (submission.deadlineNanos() - now <= 0) leavePending(submission, whyUnanswered.get());
             else sweepBy(submission.deadlineNanos());
         }
     }

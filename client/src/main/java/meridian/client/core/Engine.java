@@ -4,17 +4,12 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.ClientMessage;
-import meridian.protocol.message.Finding;
-import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
@@ -33,52 +28,46 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     /// quorum.
     private static final long FRESH_NANOS = 200_000_000;
 
-    /// How much later than its bank a gateway may hear of an act.
-    private static final long ROSTER_LAG_NANOS = 1_000_000_000;
-
     final Inbox inbox;
+    final Mail mail;
     final Certificates certificates;
     final Tenure tenure;
     final Reads reads;
     final Balances balances;
     final Receipts receipts;
     final Forks forks;
+    final Rosters rosters;
 
     private final Environment environment;
     private final Loop loop;
     private final GatewayListener listener;
     private final CheckBudget budget;
+    private final Fitness fitness;
     private final Nodes nodes;
     private final Queries queries;
     private final Assembler assembler;
-    private @Nullable Hash membership;
-    private long rosterHeight;
-    private boolean polling;
-    private volatile Roster roster;
     private volatile GatewayStatus status;
 
     Engine(Environment environment, Signer signer, GatewayListener listener) {
         this.environment = environment;
         this.loop = environment.loop();
         this.listener = listener;
-        roster = environment.roster();
         budget = new CheckBudget(environment.scheme(), loop::nanoTime);
         certificates = new Certificates(environment, budget, this);
         nodes = new Nodes(environment, certificates.epochs().current());
         queries = new Queries(environment, nodes, certificates);
+        mail = new Mail(loop, queries::isOpen, this::receive);
         var proven = new ProvenBatches();
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
-        tenure = new Tenure(environment, signer, inbox, nodes, certificates, queries, proven, this);
+        fitness = new Fitness(environment, certificates);
+        tenure = new Tenure(environment, signer, inbox, nodes, certificates, fitness, queries, proven, this);
         assembler = new Assembler(loop, certificates, tenure::pushed);
         reads = new Reads(environment, certificates, queries, tenure);
         balances = new Balances(loop, certificates, queries);
         receipts = new Receipts(loop, certificates, queries, proven);
+        rosters = new Rosters(environment, certificates, fitness, queries, reads, tenure, this::rosterChanged);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
-    }
-
-    Roster roster() {
-        return roster;
     }
 
     GatewayStatus status() {
@@ -97,7 +86,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         failReads();
     }
 
-    void receive(Peer.Node from, ClientMessage message) {
+    private void receive(Peer.Node from, ClientMessage message) {
         if (!budget.admits(from)) return;
         nodes.heard(from);
         long epoch = certificates.epochs().epoch();
@@ -144,7 +133,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     @Override
     public void committeeChanged(Committee previous, Committee next) {
-        nodes.update(roster, next);
+        nodes.update(rosters.current(), next);
         forks.follow(certificates.epochs());
         // Only after the last of a run of handovers, or each would bring the rest again from every member.
         loop.post(() -> {
@@ -186,6 +175,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
             tenure.end(GatewayState.HALTED);
             failReads();
         }
+    }
+
+    private void rosterChanged(Roster roster) {
+        listener.rosterChanged(roster);
+        nodes.update(roster, certificates.epochs().current());
     }
 
     private void afterCalls() {
@@ -230,6 +224,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         assembler.expire();
         balances.expire();
         tenure.tick();
+        rosters.answerBarredCallers();
         status = measure();
     }
 
@@ -242,77 +237,14 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
                     .send(
                             gone,
                             new ClientMessage.Subscribe(certificates.epochs().epoch()));
-        readHead();
-    }
-
-    private void readHead() {
-        if (polling || tenure.state() == GatewayState.STOPPED) return;
-        polling = true;
-        var _ = reads.head(0, pollRoute(), pollDeadlineNanos()).whenComplete((head, _) -> {
-            polling = false;
-            // An opening waits for this, so after an outage there is no pause between attempts.
-            if (head == null && tenure.state() == GatewayState.OPENING) loop.after(TICK, this::readHead);
-            if (head != null && !head.proof().summary().membership().equals(membership)) {
-                var _ = refreshRoster(0, pollDeadlineNanos());
-            }
-        });
-    }
-
-    /// The roster, proven at ever later heights until it is as expected, for a moment at most.
-    CompletableFuture<Roster> awaitRoster(Predicate<Roster> expected, long deadlineNanos) {
-        long now = loop.nanoTime();
-        long untilNanos = now + Math.min(deadlineNanos - now, ROSTER_LAG_NANOS);
-        return refreshRoster(0, deadlineNanos).thenCompose(_ -> followRoster(expected, untilNanos));
-    }
-
-    private CompletableFuture<Roster> followRoster(Predicate<Roster> expected, long untilNanos) {
-        if (expected.test(roster) || untilNanos - loop.nanoTime() <= 0)
-            return CompletableFuture.completedFuture(roster);
-        return refreshRoster(rosterHeight + 1, untilNanos)
-                .thenCompose(_ -> followRoster(expected, untilNanos))
-                .exceptionally(_ -> roster);
-    }
-
-    private CompletableFuture<Roster> refreshRoster(long minHeight, long deadlineNanos) {
-        long floor = Math.max(minHeight, certificates.height());
-        return queries.ask(new Question.Members(floor), pollRoute(), deadlineNanos, (finding, anchor) -> {
-            if (!(finding instanceof Finding.Members(var found, var records, var summary))) return null;
-            long height = anchor.commit().height();
-            boolean proves =
-                    summary.isIn(anchor.commit()) && summary.membership().equals(found.hashWith(records));
-            if (!proves || height < Math.max(floor, rosterHeight)) return null;
-            rosterHeight = height;
-            membership = summary.membership();
-            adopt(found);
-            return found;
-        });
-    }
-
-    private void adopt(Roster proven) {
-        if (!proven.mayPay(environment.bank(), tenure.paymentKey())) {
-            LOG.log(
-                    Level.WARNING,
-                    "bank " + environment.bank() + " cannot pay: it is suspended, or its key here is not in force");
-        }
-        if (proven.equals(roster)) return;
-        roster = proven;
-        listener.rosterChanged(roster);
-        nodes.update(roster, certificates.epochs().current());
-    }
-
-    /// After an outage the members are back first, and each other node that is tried costs a handshake.
-    private Nodes.Route pollRoute() {
-        return tenure.isOpening() ? Nodes.Route.MEMBERS : Nodes.Route.FOLLOWERS;
-    }
-
-    private long pollDeadlineNanos() {
-        return loop.nanoTime() + 4 * POLL.toNanos();
+        rosters.poll();
     }
 
     private GatewayStatus measure() {
         return new GatewayStatus(
                 tenure.state(),
-                tenure.hasQuorum(),
+                fitness.problem(tenure.state(), tenure.paymentKey()),
+                fitness.hasQuorum(),
                 certificates.epochs().epoch(),
                 certificates.height(),
                 tenure.chain().length(),

@@ -44,6 +44,10 @@ public final class Gateway implements Receiver {
 
     private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
 
+    private interface Reading<T> {
+        CompletableFuture<T> at(long floor, long deadlineNanos);
+    }
+
     private final Environment environment;
     private final Loop loop;
     private final Engine engine;
@@ -80,13 +84,13 @@ public final class Gateway implements Receiver {
 
     /// The newest roster that has been proven.
     public Roster roster() {
-        return engine.roster();
+        return engine.rosters.current();
     }
 
     /// Proves the roster anew, at the highest certified height seen. If it is not as expected, the act may be a few
     /// blocks ahead, so it is followed for up to a second. The last one proven is returned in any case.
     public CompletableFuture<Roster> refreshRoster(Predicate<Roster> expected, Duration timeout) {
-        return call(timeout, deadline -> engine.awaitRoster(expected, deadline));
+        return call(timeout, deadline -> engine.rosters.await(expected, deadline));
     }
 
     /// At most a twentieth of a second old.
@@ -122,7 +126,7 @@ public final class Gateway implements Receiver {
     /// The same, for one of several writes that must apply in order and are under way together.
     public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Duration timeout) {
         var submission = Submission.of(packed, turn, deadlineNanos(timeout));
-        inbox.offer(new Write(engine.tenure, submission));
+        inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();
     }
 
@@ -132,14 +136,15 @@ public final class Gateway implements Receiver {
     }
 
     public CompletableFuture<Lookup> lookup(UUID id, long minHeight, Duration timeout) {
-        return read(timeout, deadline -> engine.reads.lookup(id, minHeight, deadline));
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.lookup(id, floor, deadline));
     }
 
     /// Looks an id up, and proves its outcome if it has one.
     public CompletableFuture<ReceiptLookup> receipt(UUID id, long minHeight, Duration timeout) {
         return read(
+                minHeight,
                 timeout,
-                deadline -> engine.reads.lookup(id, minHeight, deadline).thenCompose(lookup -> {
+                (floor, deadline) -> engine.reads.lookup(id, floor, deadline).thenCompose(lookup -> {
                     Answer answer = lookup.answer();
                     if (answer == null || !answer.status().isCertified())
                         return completedFuture(new ReceiptLookup(lookup, null));
@@ -153,7 +158,7 @@ public final class Gateway implements Receiver {
     /// passes it on checks that the asker is a party to it.
     public CompletableFuture<Receipt> receiptAt(long height, int index, Duration timeout) {
         if (height < 1 || index < 0) throw new IllegalArgumentException("heights count from 1, and indexes from 0");
-        return read(timeout, deadline -> engine.receipts.at(height, index, deadline));
+        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.receipts.at(height, index, deadline)));
     }
 
     /// An account's state, or that it does not exist.
@@ -161,7 +166,10 @@ public final class Gateway implements Receiver {
     /// @throws IllegalArgumentException if it is another bank's
     public CompletableFuture<BalanceProof> balance(AccountId account, long minHeight, Duration timeout) {
         if (account.bank() != bank()) throw new IllegalArgumentException("the account belongs to another bank");
-        return offer(true, timeout, onceOpen(deadline -> engine.balances.of(account, minHeight, deadline)));
+        return offer(
+                true,
+                timeout,
+                aboveFloor(minHeight, (floor, deadline) -> engine.balances.of(account, floor, deadline)));
     }
 
     /// The next page of the bank's debits and credits, from a height and index on. At the end of the feed it waits
@@ -169,17 +177,17 @@ public final class Gateway implements Receiver {
     public CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, Duration timeout) {
         if (fromHeight < 1 || fromIndex < 0)
             throw new IllegalArgumentException("heights count from 1, and indexes from 0");
-        return read(timeout, deadline -> engine.reads.feed(fromHeight, fromIndex, minHeight, deadline));
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.feed(fromHeight, fromIndex, floor, deadline));
     }
 
     /// The highest certified height seen, once that is at least `minHeight`.
     public CompletableFuture<Long> certifiedHeight(long minHeight, Duration timeout) {
-        return read(timeout, deadline -> engine.reads.reach(minHeight, deadline));
+        return read(minHeight, timeout, engine.reads::reach);
     }
 
     /// The supply, the business day and ledger time.
     public CompletableFuture<LedgerFacts> facts(long minHeight, Duration timeout) {
-        return read(timeout, deadline -> engine.reads.facts(minHeight, deadline));
+        return read(minHeight, timeout, engine.reads::facts);
     }
 
     /// Makes a spare or superseded gateway the bank's writer, and completes once it is. Writes made meanwhile wait.
@@ -199,7 +207,7 @@ public final class Gateway implements Receiver {
         Predicate<Roster> inForce = roster -> roster.mayPay(bank(), signer.key());
         return call(
                 timeout,
-                deadline -> engine.awaitRoster(inForce, deadline).thenCompose(roster -> {
+                deadline -> engine.rosters.await(inForce, deadline).thenCompose(roster -> {
                     if (!inForce.test(roster)) throw new IllegalArgumentException("the key is not in force");
                     engine.tenure.useKey(signer);
                     if (engine.tenure.state() == GatewayState.SPARE) return completedFuture(engine.status());
@@ -210,10 +218,7 @@ public final class Gateway implements Receiver {
     @Override
     public void receive(Peer from, Message message) {
         if (!(from instanceof Peer.Node node)) return;
-        if (message instanceof ClientMessage forClient) {
-            ClientMessage screened = Balances.screen(forClient);
-            loop.post(() -> engine.receive(node, screened));
-        }
+        if (message instanceof ClientMessage forClient) engine.mail.offer(node, forClient);
         engine.forks.witness().receive(from, message);
     }
 
@@ -233,12 +238,12 @@ public final class Gateway implements Receiver {
         return loop.nanoTime() + (timeout.compareTo(LONGEST_TIMEOUT) > 0 ? LONGEST_TIMEOUT : timeout).toNanos();
     }
 
-    private <T> CompletableFuture<T> read(Duration timeout, LongFunction<CompletableFuture<T>> body) {
-        return call(timeout, onceOpen(body));
+    private <T> CompletableFuture<T> read(long minHeight, Duration timeout, Reading<T> body) {
+        return call(timeout, aboveFloor(minHeight, body));
     }
 
-    private <T> LongFunction<CompletableFuture<T>> onceOpen(LongFunction<CompletableFuture<T>> body) {
-        return deadline -> engine.reads.onceOpen(deadline, () -> body.apply(deadline));
+    private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
+        return deadline -> engine.reads.onceOpen(deadline, () -> body.at(minHeight, deadline));
     }
 
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {

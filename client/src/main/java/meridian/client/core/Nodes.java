@@ -74,6 +74,8 @@ final class Nodes {
     private final Pool standbys;
     private final Pool members;
     private long lastArrivalNanos;
+    private Peer.@Nullable Node trickler;
+    private long trickledNanos;
 
     Nodes(Environment environment, Committee committee) {
         loop = environment.loop();
@@ -130,6 +132,20 @@ final class Nodes {
         followers.leave(peer);
         standbys.leave(peer);
         members.leave(peer);
+    }
+
+    /// The node's page of the feed stopped short of the end. It may be trickling, so the next page is another's.
+    void cutFeedShort(Peer.Node peer) {
+        trickler = peer;
+        trickledNanos = loop.nanoTime();
+    }
+
+    /// Whom to ask for a page of the feed, in place of the node that was picked.
+    Peer.Node forFeed(Peer.Node picked, int attempt) {
+        if (!picked.equals(trickler) || loop.nanoTime() - trickledNanos > AVOID_NANOS) return picked;
+        leave(picked);
+        Peer.Node next = pick(Route.FOLLOWERS, attempt);
+        return next.equals(picked) ? pick(Route.MEMBERS, attempt) : next;
     }
 
     void timedOut(Peer.Node peer) {

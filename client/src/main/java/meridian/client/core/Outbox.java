@@ -134,8 +134,7 @@ final class Outbox {
         Parcel parcel = queued.getLast();
         int slot = parcel.append(submission.operations(), cursor);
         ids.put(cursor.idHigh(), cursor.idLow(), parcel, slot);
-        parcel.await(slot, submission, position, false);
-        submission.markFirstAttempt(position);
+        parcel.await(slot, submission, position);
         queuedOperations++;
     }
 
@@ -213,11 +212,12 @@ final class Outbox {
         resend(members, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
-    /// Ends this life's signing.
-    void abandon() {
+    /// Ends this life's signing, and returns its batches that may still apply until the next opening does.
+    Map<Hash, Parcel> abandon() {
         abandoned = true;
         queued.clear();
         queuedOperations = 0;
+        return inFlightByHash;
     }
 
     /// Returns the sequence of the last batch sent.

@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import meridian.client.Answer;
 import meridian.client.Status;
@@ -24,14 +25,12 @@ final class Parcel {
         final Submission submission;
         final int position;
         final int slot;
-        final boolean replayed;
         int length = 1;
 
-        Run(Submission submission, int position, int slot, boolean replayed) {
+        Run(Submission submission, int position, int slot) {
             this.submission = submission;
             this.position = position;
             this.slot = slot;
-            this.replayed = replayed;
         }
     }
 
@@ -128,35 +127,44 @@ final class Parcel {
     Answer answerAt(int slot) {
         if (result == null) return Answer.uncertified(Status.PENDING, "");
         int index = result.result().firstIndex() + slot;
-        return Answer.certified(result.outcomes().get(slot), result.result().height(), index, false);
+        return Answer.certified(result.outcomes().get(slot), result.result().height(), index, true);
     }
 
-    /// Gives a position of a submission the outcome of a slot, now or once there is one.
-    void await(int slot, Submission submission, int position, boolean replayed) {
-        if (result != null) {
-            answer(result, slot, submission, position, replayed);
-        } else if (!extendLastRun(slot, submission, position, replayed)) {
-            runs.add(new Run(submission, position, slot, replayed));
-            if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
-        }
+    /// Gives a position of a submission the outcome of a slot, once there is one.
+    void await(int slot, Submission submission, int position) {
+        if (extendLastRun(slot, submission, position)) return;
+        runs.add(new Run(submission, position, slot));
+        if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
     }
 
+    /// Answers its callers. For each slot, the first that still waits is told that it is no replay.
     void certified(Link proven, Callers callers) {
+        if (result != null) return;
         result = proven;
+        long height = proven.result().height();
+        int firstIndex = proven.result().firstIndex();
+        var untold = new BitSet(count);
+        untold.set(0, count);
         for (Run run : runs) {
             for (int i = 0; i < run.length; i++) {
-                answer(proven, run.slot + i, run.submission, run.position + i, run.replayed);
+                if (run.submission.isAnswered(run.position + i)) continue;
+                int slot = run.slot + i;
+                Outcome outcome = proven.outcomes().get(slot);
+                run.submission.certify(run.position + i, outcome, height, firstIndex + slot, !untold.get(slot));
+                untold.clear(slot);
             }
+        }
+        callers.untold().add(height, firstIndex, untold);
+        for (Run run : runs) {
             if (run.submission.isAnswered()) callers.update(run.submission);
         }
         runs.clear();
     }
 
-    private boolean extendLastRun(int slot, Submission submission, int position, boolean replayed) {
+    private boolean extendLastRun(int slot, Submission submission, int position) {
         if (runs.isEmpty()) return false;
         Run last = runs.getLast();
         boolean adjoins = last.submission.equals(submission)
-                && last.replayed == replayed
                 && last.position + last.length == position
                 && last.slot + last.length == slot;
         if (adjoins) last.length++;
@@ -167,11 +175,5 @@ final class Parcel {
     private void forgetDepartedCallers() {
         runs.removeIf(run -> run.submission.isAnswered());
         pruneAtRuns = 64 + 2 * runs.size();
-    }
-
-    private static void answer(Link link, int slot, Submission submission, int position, boolean replayed) {
-        Outcome outcome = link.outcomes().get(slot);
-        submission.certify(
-                position, outcome, link.result().height(), link.result().firstIndex() + slot, replayed);
     }
 }

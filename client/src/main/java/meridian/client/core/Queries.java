@@ -3,7 +3,9 @@ package meridian.client.core;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.client.UnavailableException;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
@@ -11,6 +13,7 @@ import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.FeedPage;
 import org.jspecify.annotations.Nullable;
 
 /// Asks one node after another until a reply is proven. A slow node is not waited for, though its reply still counts.
@@ -53,7 +56,7 @@ final class Queries {
         boolean settle(Finding finding, Anchor anchor) {
             T value = check.apply(finding, anchor);
             if (value == null) return false;
-            open.remove(id);
+            close(id);
             future.complete(value);
             return true;
         }
@@ -64,6 +67,7 @@ final class Queries {
     private final Nodes nodes;
     private final Certificates certificates;
     private final Map<Long, Open<?>> open = new LinkedHashMap<>();
+    private final Set<Long> openIds = ConcurrentHashMap.newKeySet();
     private long nextId;
 
     Queries(Environment environment, Nodes nodes, Certificates certificates) {
@@ -78,8 +82,14 @@ final class Queries {
         if (open.size() >= MAX_OPEN) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
         var query = new Open<>(question, route, deadlineNanos, check);
         open.put(query.id, query);
+        openIds.add(query.id);
         attempt(query);
         return query.future;
+    }
+
+    /// Whether a reply may still be of use. For any thread.
+    boolean isOpen(long id) {
+        return openIds.contains(id);
     }
 
     /// Says whether the reply was the answer to an open question.
@@ -89,6 +99,8 @@ final class Queries {
         certificates.follow(reply.handovers());
         Anchor anchor = certificates.verify(reply.anchor());
         if (!open.containsKey(reply.id())) return false;
+        if (reply.finding() instanceof Finding.Feed(var page) && !(page.end() instanceof FeedPage.InState))
+            nodes.cutFeedShort(from);
         boolean settled = anchor != null && query.settle(reply.finding(), anchor);
         if (!settled) declined(from, reply.id());
         return settled;
@@ -119,7 +131,13 @@ final class Queries {
     void failAll(String cause) {
         var failed = List.copyOf(open.values());
         open.clear();
+        openIds.clear();
         failed.forEach(query -> query.future.completeExceptionally(new UnavailableException(cause)));
+    }
+
+    private void close(long id) {
+        open.remove(id);
+        openIds.remove(id);
     }
 
     private void attempt(Open<?> query) {
@@ -131,6 +149,7 @@ final class Queries {
             nodes.leave(peer);
             peer = nodes.pick(query.route, query.attempts);
         }
+        if (query.question instanceof Question.Feed) peer = nodes.forFeed(peer, query.attempts);
         int attempts = ++query.attempts;
         long id = query.id;
         query.asked = peer;
@@ -153,7 +172,7 @@ final class Queries {
         if (query.deadlineNanos - loop.nanoTime() > 0) {
             attempt(query);
         } else {
-            open.remove(id);
+            close(id);
             if (query.asked != null) nodes.leave(query.asked);
             query.future.completeExceptionally(new UnavailableException("no node proved an answer in time"));
         }

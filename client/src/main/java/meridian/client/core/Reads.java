@@ -27,7 +27,7 @@ import meridian.protocol.proof.FeedSection;
 import org.jspecify.annotations.Nullable;
 
 /// Proven reads that never go backwards. Each holds at or above every height that this gateway had seen when it
-/// began. Reads wait for the gateway's opening, whose height is above all that its earlier lives returned.
+/// began.
 final class Reads {
     private static final long RETRY_NANOS = 20_000_000;
     private static final int MAX_WAITING = 65_536;
@@ -49,13 +49,15 @@ final class Reads {
         this.tenure = tenure;
     }
 
+    <T> CompletableFuture<T> whileLive(Supplier<CompletableFuture<T>> read) {
+        if (tenure.isLive() && tenure.state() != GatewayState.SPARE) return read.get();
+        return failedFuture(
+                new UnavailableException("the gateway is " + tenure.state().label()));
+    }
+
     <T> CompletableFuture<T> onceOpen(long deadlineNanos, Supplier<CompletableFuture<T>> read) {
-        GatewayState state = tenure.state();
-        return switch (state) {
-            case WRITING, SUPERSEDED -> read.get();
-            case OPENING -> later(deadlineNanos, "the gateway is still opening", read);
-            case SPARE, HALTED, STOPPED -> failedFuture(new UnavailableException("the gateway is " + state.label()));
-        };
+        if (tenure.state() != GatewayState.OPENING) return whileLive(read);
+        return later(deadlineNanos, "the gateway is still opening", read);
     }
 
     /// The bank's state, which is also compared with the gateway's own chain.
@@ -99,7 +101,7 @@ final class Reads {
             if (answer != null) return completedFuture(new Lookup(answer, certificates.height()));
             long asOf = head.anchor.commit().height();
             if (tenure.knowsAllUpTo(head.proof.state().head())) return completedFuture(new Lookup(null, asOf));
-            if (tenure.state() == GatewayState.SUPERSEDED) {
+            if (tenure.state() == GatewayState.SUPERSEDED || tenure.state() == GatewayState.SPARE) {
                 return completedFuture(new Lookup(Answer.uncertified(Status.PENDING, Reasons.NOT_THE_WRITER), asOf));
             }
             return later(deadlineNanos, "the gateway is behind its chain", () -> lookup(id, minHeight, deadlineNanos));

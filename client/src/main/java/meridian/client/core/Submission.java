@@ -23,7 +23,6 @@ final class Submission implements Answers {
     private final long[] heights;
     private final int[] indexes;
     private final boolean[] replays;
-    private final boolean[] firstAttempts;
     private final byte[] operations;
     private final @Nullable Turn turn;
     private int unanswered;
@@ -38,7 +37,6 @@ final class Submission implements Answers {
         heights = new long[count];
         indexes = new int[count];
         replays = new boolean[count];
-        firstAttempts = new boolean[count];
         unanswered = count;
     }
 
@@ -95,16 +93,11 @@ final class Submission implements Answers {
         return unanswered == 0;
     }
 
-    /// The id was new, so its outcome is no replay, even if a later life finds it in the index.
-    void markFirstAttempt(int position) {
-        firstAttempts[position] = true;
-    }
-
     void certify(int position, Outcome outcome, long height, int index, boolean replayed) {
         if (isAnswered(position)) return;
         heights[position] = height;
         indexes[position] = index;
-        replays[position] = replayed && !firstAttempts[position];
+        replays[position] = replayed;
         answer(position, Status.of(outcome), outcome.reason());
     }
 

@@ -6,13 +6,13 @@ import static meridian.client.GatewayState.SUPERSEDED;
 import static meridian.client.GatewayState.WRITING;
 
 import java.lang.System.Logger.Level;
-import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import meridian.client.Answer;
 import meridian.client.GatewayState;
 import meridian.client.Reasons;
-import meridian.client.core.Admission.Denial;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
@@ -34,12 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class Tenure implements BankChain.Listener {
     private static final System.Logger LOG = System.getLogger(Tenure.class.getName());
 
-    /// Beyond those queued: room for a full window, and for retries that wait on it.
-    private static final int WAITING_BEYOND_QUEUE = 500_000;
-
-    /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
-    private static final int INDEX_SLACK = 5;
-
     interface Listener {
         void stateChanged();
 
@@ -54,13 +48,18 @@ final class Tenure implements BankChain.Listener {
     private final Certificates certificates;
     private final ProvenBatches proven;
     private final Listener listener;
-    private final Callers callers;
+    private final Fitness fitness;
+    private final Writes writes;
     private final BankChain chain;
+
+    /// What earlier lives signed. Their callers still wait, and it may still apply until a later opening has.
+    private final Map<Hash, Parcel> retired = new HashMap<>();
+
     private Signer signer;
     private GatewayState state;
     private Outbox outbox;
-    private Turns turns = new Turns();
     private @Nullable Hash opening;
+    private boolean sawAnotherWriter;
 
     Tenure(
             Environment environment,
@@ -68,6 +67,7 @@ final class Tenure implements BankChain.Listener {
             Inbox inbox,
             Nodes nodes,
             Certificates certificates,
+            Fitness fitness,
             Queries queries,
             ProvenBatches proven,
             Listener listener) {
@@ -78,7 +78,8 @@ final class Tenure implements BankChain.Listener {
         this.certificates = certificates;
         this.proven = proven;
         this.listener = listener;
-        callers = new Callers(environment.loop());
+        this.fitness = fitness;
+        writes = new Writes(environment, this, fitness);
         chain = new BankChain(environment, queries, this);
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
@@ -104,21 +105,13 @@ final class Tenure implements BankChain.Listener {
         return state != GatewayState.HALTED && state != GatewayState.STOPPED;
     }
 
-    boolean hasQuorum() {
-        return certificates.ageNanos() < environment.settings().quorumTimeout().toNanos();
+    Writes writes() {
+        return writes;
     }
 
-    /// Takes a caller's operations. They are signed at the next [Outbox#flush].
-    void submit(Submission submission) {
-        int queueLimit = environment.settings().maxQueuedOperations();
-        if (isLive() && state != OPENING) admit(submission);
-        if (!isLive()) {
-            callers.leavePending(submission, Reasons.STOPPED);
-        } else if (callers.operations() > queueLimit + (state == OPENING ? 0 : WAITING_BEYOND_QUEUE)) {
-            callers.leavePending(submission, Reasons.OVERLOADED);
-        } else {
-            callers.update(submission);
-        }
+    /// Whether the ledger has shown another gateway's work, which this one has yet to fetch.
+    boolean mayBeSuperseded() {
+        return sawAnotherWriter;
     }
 
     /// What this gateway knows of an id, or null.
@@ -129,7 +122,7 @@ final class Tenure implements BankChain.Listener {
             return outbox.ids().parcel(handle).answerAt(outbox.ids().slot(handle));
         try {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
-            return entry == null ? null : Answer.certified(entry.outcome(), entry.height(), entry.index(), false);
+            return entry == null ? null : Answer.certified(entry.outcome(), entry.height(), entry.index(), true);
         } catch (DamagedIndexException e) {
             indexFailed(e);
             return null;
@@ -156,7 +149,7 @@ final class Tenure implements BankChain.Listener {
     void end(GatewayState last) {
         if (state == last || state == GatewayState.STOPPED) return;
         enter(last);
-        callers.leaveAllPending(Reasons.STOPPED);
+        writes.callers().leaveAllPending(Reasons.STOPPED);
     }
 
     /// Starts afresh once a halt is lifted.
@@ -171,7 +164,8 @@ final class Tenure implements BankChain.Listener {
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
         if (state != WRITING || outbox.oldest() == null) chain.catchUp();
         outbox.ids().trim();
-        turns.forgetDepartedCallers();
+        writes.tick();
+        fitness.tick(chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
     }
 
     /// These members have just connected, or joined the committee.
@@ -190,10 +184,11 @@ final class Tenure implements BankChain.Listener {
             if (!news || result.bank() != environment.bank() || !proof.isIn(certificate.statement())) continue;
             chain.sawLength(result.sequence());
             if (parcel == null) {
+                sawAnotherWriter |= state == WRITING;
                 chain.probe();
             } else {
                 proven.add(parcel.batch(), proof, Anchor.of(certificate));
-                parcel.certified(new Link(parcel.batch(), result, proof.outcomes()), callers);
+                parcel.certified(new Link(parcel.batch(), result, proof.outcomes()), writes.callers());
                 land(certificate);
             }
         }
@@ -210,16 +205,23 @@ final class Tenure implements BankChain.Listener {
         if (!isLive()) return;
         Parcel parcel = outbox.inFlight(link.batch().hash());
         if (parcel != null) {
-            parcel.certified(link, callers);
+            parcel.certified(link, writes.callers());
             land(certificate);
             return;
         }
+        Parcel earlier = retired.remove(link.batch().hash());
+        if (earlier != null) earlier.certified(link, writes.callers());
         chain.append(link, certificate, false, () -> {});
         boolean isOpening = link.batch().header().isOpening();
         boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
         if (oursApplied && isOpening) supersede();
         // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
         else if (oursApplied || (opening != null && isOpening)) enter(OPENING);
+    }
+
+    @Override
+    public void sawHead(ChainHead head) {
+        sawAnotherWriter |= state == WRITING && !head.opening().equals(opening);
     }
 
     @Override
@@ -254,41 +256,6 @@ final class Tenure implements BankChain.Listener {
         }
     }
 
-    /// Admits a submission, and then those that waited for their turn behind it.
-    private void admit(Submission submission) {
-        List<Submission> next = admitInTurn(submission);
-        if (next.isEmpty()) return;
-        var due = new ArrayDeque<>(next);
-        while (!due.isEmpty() && state == WRITING) {
-            Submission follower = due.remove();
-            due.addAll(admitInTurn(follower));
-            callers.update(follower);
-        }
-    }
-
-    /// One whose turn has not come waits, unless nothing new is accepted anyway.
-    private List<Submission> admitInTurn(Submission submission) {
-        Denial denial = denial();
-        boolean isItsTurn = turns.hasCome(submission);
-        try {
-            if (isItsTurn || denial != null) Admission.admit(environment.store(), outbox, submission, denial);
-            else turns.await(submission);
-            if (isItsTurn) return turns.passed(submission);
-        } catch (DamagedIndexException e) {
-            indexFailed(e);
-            if (state != OPENING) submission.leaveRestPending(Reasons.NOT_THE_WRITER);
-        }
-        return List.of();
-    }
-
-    private @Nullable Denial denial() {
-        if (state != WRITING) return Denial.NOT_THE_WRITER;
-        if (!hasQuorum()) return Denial.NO_QUORUM;
-        int backlog = outbox.queuedOperations() + chain.unindexedOperations() / INDEX_SLACK;
-        boolean full = backlog >= environment.settings().maxQueuedOperations();
-        return full || outbox.isBackedUp() ? Denial.OVERLOADED : null;
-    }
-
     /// Moves certified batches from the outbox to the chain, in order. Their callers have been answered already.
     private void land(Certificate<Commit> certificate) {
         Outbox life = outbox;
@@ -309,23 +276,16 @@ final class Tenure implements BankChain.Listener {
     private void indexed(Outbox life, Parcel parcel) {
         life.indexed(parcel);
         if (!parcel.batch().hash().equals(opening)) return;
+        retired.clear();
         state = WRITING;
         listener.stateChanged();
-        readmitWaiting();
+        writes.readmitWaiting();
     }
 
     private void supersede() {
         enter(SUPERSEDED);
-        readmitWaiting();
-    }
-
-    private void readmitWaiting() {
-        for (Submission submission : callers.waiting()) {
-            if (state == OPENING) break;
-            admit(submission);
-            callers.update(submission);
-        }
-        outbox.flush();
+        retired.clear();
+        writes.readmitWaiting();
     }
 
     private void reopen() {
@@ -335,9 +295,10 @@ final class Tenure implements BankChain.Listener {
 
     /// Ends the present life.
     private void enter(GatewayState next) {
-        outbox.abandon();
+        retired.putAll(outbox.abandon());
         outbox = new Outbox(environment, inbox, nodes, signer);
-        turns = new Turns();
+        writes.lifeEnded();
+        sawAnotherWriter = false;
         opening = null;
         state = next;
         listener.stateChanged();

@@ -1,7 +1,7 @@
 package meridian.client.core;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ final class Turns {
     private final SequencedSet<UUID> accepted = new LinkedHashSet<>();
 
     /// Bounded like all callers who wait.
-    private final Map<UUID, List<Submission>> waitingFor = new HashMap<>();
+    private final Map<UUID, List<Submission>> waitingFor = new LinkedHashMap<>();
 
     boolean hasCome(Submission submission) {
         Turn turn = submission.turn();
@@ -38,6 +38,14 @@ final class Turns {
         if (accepted.size() > REMEMBERED_LABELS) accepted.removeFirst();
         List<Submission> next = waitingFor.remove(turn.label());
         return next == null ? List.of() : next;
+    }
+
+    /// Those whose turn has not come, who now wait for it no longer.
+    List<Submission> takeWaiting() {
+        if (waitingFor.isEmpty()) return List.of();
+        var all = waitingFor.values().stream().flatMap(List::stream).toList();
+        waitingFor.clear();
+        return all;
     }
 
     void forgetDepartedCallers() {

@@ -1,7 +1,7 @@
 package meridian.client.core;
 
 /// A submission on its way to the loop.
-record Write(Tenure tenure, Submission submission) implements Inbox.Call {
+record Write(Writes writes, Submission submission) implements Inbox.Call {
     @Override
     public int weight() {
         return Math.max(1, submission.size());
@@ -14,7 +14,7 @@ record Write(Tenure tenure, Submission submission) implements Inbox.Call {
 
     @Override
     public void run() {
-        tenure.submit(submission);
+        writes.submit(submission);
     }
 
     /// Without a look at the index, an earlier attempt cannot be ruled out, so this is no refusal.

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.OrderForm;
@@ -22,6 +23,12 @@ import tools.jackson.core.JsonGenerator;
 /// Submits what a call orders, and answers with its outcomes. Every kind of write goes through here.
 final class Outcomes {
     private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(5);
+
+    /// The least that the header can say. A queue is refused at about this age, so it has moved on by then.
+    private static final String RETRY_AFTER_SECONDS = "1";
+
+    private static final String REFUSAL = "this attempt was not sent, but any other with this id may still apply;"
+            + " unless every attempt was refused, send it again or cancel the id";
 
     private final Call call;
     private final Orders orders;
@@ -94,6 +101,13 @@ final class Outcomes {
     }
 
     private CompletionStage<Response> response() {
+        boolean anyRefused = IntStream.range(0, answers.size()).anyMatch(i -> answers.status(i) == Status.REFUSED);
+        return anyRefused
+                ? outcomes().thenApply(all -> all.withHeader("retry-after", RETRY_AFTER_SECONDS))
+                : outcomes();
+    }
+
+    private CompletionStage<Response> outcomes() {
         int status = orders.isArray() ? 200 : OutcomeJson.httpStatus(answers.get(0));
         Consumer<JsonGenerator> body = this::writeAll;
         if (receipts.isEmpty()) return CompletableFuture.completedFuture(Response.json(status, body));
@@ -118,6 +132,7 @@ final class Outcomes {
     private void writeAnswer(JsonGenerator json, Order order) {
         Answer answer = answers.get(order.position());
         OutcomeJson.writeFields(json, order.id(), answer);
+        if (answer.status() == Status.REFUSED && !orders.isArray()) json.writeStringProperty("message", REFUSAL);
         if (receipts.isEmpty() || !answer.status().isCertified()) return;
         Receipt receipt = receipts.get(order.position()).join();
         json.writePOJOProperty("receipt", receipt == null ? null : call.toJson(receipt));

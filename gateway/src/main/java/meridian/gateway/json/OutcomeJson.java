@@ -10,7 +10,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /// Writes the fields of an outcome into an object that the caller opens and closes. Every outcome has all six, with
-/// `null` for those that do not apply.
+/// `null` for those that do not apply. A refusal adds `scope`.
 public final class OutcomeJson {
     private OutcomeJson() {}
 
@@ -26,6 +26,7 @@ public final class OutcomeJson {
             json.writeNullProperty("index");
         }
         json.writeBooleanProperty("replayed", answer.replayed());
+        if (answer.status() == Status.REFUSED) json.writeStringProperty("scope", "attempt");
     }
 
     /// Adds `message`, which explains the reason to a person.

@@ -2,12 +2,15 @@ package meridian.testkit.invariant;
 
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 import static meridian.testkit.invariant.Promise.EXACTLY_ONCE;
+import static meridian.testkit.invariant.Promise.ONE_FIRST_ANSWER;
 import static meridian.testkit.invariant.Promise.REFUSED_NEVER_APPLIES;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Status;
@@ -19,21 +22,25 @@ final class BankRecord {
     /// One call for one operation.
     static final class Attempt {
         final String gateway;
+        final boolean atWokenGateway;
         final Operation operation;
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
-        Attempt(String gateway, Operation operation) {
+        Attempt(String gateway, boolean atWokenGateway, Operation operation) {
             this.gateway = gateway;
+            this.atWokenGateway = atWokenGateway;
             this.operation = operation;
         }
     }
 
     private final Map<UUID, List<Attempt>> attempts = new HashMap<>();
     private final Map<UUID, Placement> placed = new HashMap<>();
+    private final Set<UUID> givenUp = new HashSet<>();
+    private final Set<UUID> toldFirst = new HashSet<>();
 
-    Attempt attempted(String gateway, Operation operation) {
-        var attempt = new Attempt(gateway, operation);
+    Attempt attempted(String gateway, boolean atWokenGateway, Operation operation) {
+        var attempt = new Attempt(gateway, atWokenGateway, operation);
         attemptsAt(operation.id()).add(attempt);
         return attempt;
     }
@@ -51,6 +58,21 @@ final class BankRecord {
                 attemptsAt(operation.id()).stream()
                         .anyMatch(each -> !each.ruledOut && each.operation.equals(operation)),
                 () -> placement + " is on the ledger, though every attempt at it was turned down");
+        requireNotGivenUp(operation.id());
+    }
+
+    void gaveUp(UUID id) {
+        givenUp.add(id);
+        requireNotGivenUp(id);
+    }
+
+    boolean hadFirstAnswer(UUID id) {
+        return toldFirst.contains(id);
+    }
+
+    void countIfFirst(UUID id, Answer certified) {
+        ONE_FIRST_ANSWER.require(
+                certified.replayed() || toldFirst.add(id), () -> "two answers for " + id + " were not marked replayed");
     }
 
     void answered(Attempt attempt, Answer answer, long certifiedHeight) {
@@ -60,6 +82,7 @@ final class BankRecord {
                 CERTIFIED_IS_TRUE.require(
                         recorded.equals(attempt.operation) || isCancel(recorded) || isCancel(attempt.operation),
                         () -> attempt.operation + " was given the outcome of " + recorded);
+                countIfFirst(attempt.operation.id(), answer);
             }
             case REFUSED -> refused(attempt);
             case CONFLICT, INVALID -> attempt.ruledOut = true;
@@ -83,8 +106,9 @@ final class BankRecord {
         return placement.operation();
     }
 
-    /// A refusal also speaks for the earlier attempts at the same gateway. One that waits in another gateway, which
-    /// may yet take over, is beyond its knowledge until that takeover.
+    /// A gateway never refuses an id that it could know to be open or paid. It knows every attempt that reached it
+    /// earlier, and if it has just woken it can look at the ledger. One that waits in another gateway, which may
+    /// yet take over, is beyond its knowledge.
     private void refused(Attempt attempt) {
         List<Attempt> all = attemptsAt(attempt.operation.id());
         all.subList(0, all.indexOf(attempt) + 1).stream()
@@ -94,6 +118,16 @@ final class BankRecord {
         REFUSED_NEVER_APPLIES.require(
                 placement == null || all.stream().anyMatch(other -> !other.ruledOut),
                 () -> attempt.gateway + " refused what is on the ledger as " + placement);
+        REFUSED_NEVER_APPLIES.require(
+                placement == null || !attempt.atWokenGateway,
+                () -> attempt.gateway + " woke and, without a look, refused " + placement);
+    }
+
+    private void requireNotGivenUp(UUID id) {
+        Placement placement = placed.get(id);
+        REFUSED_NEVER_APPLIES.require(
+                placement == null || !givenUp.contains(id),
+                () -> "a caller followed the manual and gave up " + placement);
     }
 
     private List<Attempt> attemptsAt(UUID id) {

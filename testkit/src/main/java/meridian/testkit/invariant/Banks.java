@@ -22,7 +22,9 @@ import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /// Holds everything that gateways tell their banks against the [Chain]. A gateway is known by its machine's name, so
-/// what it has returned binds its later lives too.
+/// what it has returned binds its later lives too. It also binds the bank's other gateways, unless a read brings a
+/// floor
+/// of its own.
 public final class Banks {
     private final Checker checker;
     private final Map<Integer, BankRecord> records = new HashMap<>();
@@ -43,22 +45,39 @@ public final class Banks {
         return recordOf(bank).placementOf(id);
     }
 
-    /// Notes a call, and returns what must be shown its answer.
-    public Consumer<Answer> submitted(int bank, String gateway, Operation operation) {
-        var attempt = recordOf(bank).attempted(gateway, operation);
+    /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
+    ///
+    /// @param hasJustWoken the gateway was paused until a moment ago
+    public Consumer<Answer> submitted(int bank, String gateway, boolean hasJustWoken, Operation operation) {
+        var attempt = recordOf(bank).attempted(gateway, hasJustWoken, operation);
         return answer -> {
             if (!isPromised(bank)) return;
             recordOf(bank).answered(attempt, answer, checker.certifiedHeight());
-            highestReturned.merge(gateway, answer.height(), Math::max);
+            returned(gateway, answer.height());
         };
     }
 
+    /// A caller who follows the manual drops this id, and may pay under another.
+    public void gaveUp(int bank, UUID id) {
+        if (isPromised(bank)) recordOf(bank).gaveUp(id);
+    }
+
+    /// Whether a certified answer for this id was not marked as replayed.
+    public boolean hadFirstAnswer(int bank, UUID id) {
+        return recordOf(bank).hadFirstAnswer(id);
+    }
+
     public Read beginRead(int bank, String gateway, long minHeight) {
-        return new Read(bank, gateway, Math.max(minHeight, highestReturned.getOrDefault(gateway, 0L)));
+        long floor = minHeight;
+        return new Read(bank, gateway, Math.max(floor, highestReturned.getOrDefault(gateway, 0L)));
     }
 
     void executed(int bank, Placement placement) {
         if (isPromised(bank)) recordOf(bank).executed(placement);
+    }
+
+    private void returned(String gateway, long height) {
+        highestReturned.merge(gateway, height, Math::max);
     }
 
     private boolean isPromised(int bank) {
@@ -101,6 +120,7 @@ public final class Banks {
                         () -> gateway + " did not find " + placement + " as of " + lookup.asOf());
             } else if (answer.status().isCertified()) {
                 recordOf(bank).requireTrue(id, answer, lookup.asOf());
+                recordOf(bank).countIfFirst(id, answer);
             }
         }
 
@@ -134,7 +154,7 @@ public final class Banks {
             READS_NEVER_GO_BACK.require(
                     height <= checker.certifiedHeight(),
                     () -> gateway + " read at " + height + ", which is not certified");
-            highestReturned.merge(gateway, height, Math::max);
+            returned(gateway, height);
         }
     }
 }

@@ -25,9 +25,11 @@ public enum Promise {
     CERTIFIED_IS_TRUE,
     /// An honest bank's id is on the ledger at most once.
     EXACTLY_ONCE,
-    /// A refused operation never applies, unless it is sent again.
+    /// At most one certified answer for an id is not marked as replayed.
+    ONE_FIRST_ANSWER,
+    /// A refused attempt never applies, and neither does what a caller gave up by the manual.
     REFUSED_NEVER_APPLIES,
-    /// A read is true at its height, and that is never below one that the gateway has returned.
+    /// A read is true at its height, and that is never below one that its bank has been given.
     READS_NEVER_GO_BACK,
     /// A process exits only for a cause that the scenario gave it.
     NO_NEEDLESS_STOP,

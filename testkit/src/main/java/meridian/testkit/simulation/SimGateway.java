@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimGateway extends Host {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CALL_DELAY = Duration.ofMillis(20);
+    /// A pause that is longer leaves a gateway with old news, and it needs no longer than this to get new.
+    private static final Duration JUST_WOKEN = Duration.ofMillis(500);
+
     private static final Answer NO_ANSWER = Answer.uncertified(Status.PENDING, Reasons.STOPPED);
 
     private final int bank;
@@ -54,6 +57,8 @@ public final class SimGateway extends Host {
     private PublicKey keyInUse;
     private boolean spare;
     private int takeovers;
+    private long pausedNanos;
+    private long wokenNanos = -1;
 
     /// @param roster what its roster file holds
     SimGateway(World world, String name, int site, int bank, Roster roster, PublicKey paymentKey, boolean spare) {
@@ -113,6 +118,19 @@ public final class SimGateway extends Host {
         next.listen(core());
     }
 
+    @Override
+    public void pause() {
+        if (!isPaused()) pausedNanos = world.scheduler().nowNanos();
+        super.pause();
+    }
+
+    @Override
+    public void resume() {
+        long now = world.scheduler().nowNanos();
+        if (isPaused() && now - pausedNanos > JUST_WOKEN.toNanos()) wokenNanos = now;
+        super.resume();
+    }
+
     public void damageIndex() {
         note("has its index damaged");
         if (index != null) index.damage();
@@ -150,9 +168,7 @@ public final class SimGateway extends Host {
 
     void submit(List<Payment> payments) {
         List<Operation> operations = payments.stream().map(Payment::operation).toList();
-        List<Consumer<Answer>> checks = operations.stream()
-                .map(operation -> world.checker().banks().submitted(bank, name(), operation))
-                .toList();
+        List<Consumer<Answer>> checks = operations.stream().map(this::arrived).toList();
         payments.forEach(Payment::called);
         call(gateway -> gateway.submit(operations, CALL_TIMEOUT), answers -> {
             for (int i = 0; i < payments.size(); i++) {
@@ -163,9 +179,9 @@ public final class SimGateway extends Host {
         });
     }
 
-    public CompletableFuture<Answer> submit(Operation operation, Turn turn, Duration timeout) {
+    public CompletableFuture<Answer> submit(Operation operation, @Nullable Turn turn, Duration timeout) {
         var answered = new CompletableFuture<Answer>();
-        Consumer<Answer> check = world.checker().banks().submitted(bank, name(), operation);
+        Consumer<Answer> check = arrived(operation);
         call(gateway -> gateway.submit(Operations.pack(bank, List.of(operation)), turn, timeout), answers -> {
             Answer answer = answers == null ? NO_ANSWER : answers.get(0);
             check.accept(answer);
@@ -232,6 +248,11 @@ public final class SimGateway extends Host {
     @Override
     String report() {
         return core().status().toString();
+    }
+
+    private Consumer<Answer> arrived(Operation operation) {
+        boolean hasJustWoken = wokenNanos >= 0 && world.scheduler().nowNanos() - wokenNanos < JUST_WOKEN.toNanos();
+        return world.checker().banks().submitted(bank, name(), hasJustWoken, operation);
     }
 
     private GatewayListener listenerFor(SimProcess life) {

@@ -13,13 +13,21 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Question;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BlockFeeds;
+import meridian.protocol.proof.FeedPage;
+import meridian.protocol.proof.FeedSection;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.StoredBlock;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
@@ -273,6 +281,43 @@ class GatewayReadsTest {
             consortium.awaitCaughtUp(source);
         }
         assertEquals(paid, seen);
+    }
+
+    @Test
+    void aStandbyThatCutsEachPageShortCannotHoldAFeedBack() {
+        consortium.startTraffic(20);
+        consortium.runFor(ofSeconds(1));
+        SimNode liar = consortium.node("standby-1");
+        liar.corrupt(new Adversary() {
+            @Override
+            public void outgoing(Peer to, Message message, Hands hands) {
+                if (message instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Feed(var page)
+                        && !page.sections().isEmpty())
+                    hands.after(ofMillis(300), () -> hands.send(to, firstBlockOf(page, reply, liar)));
+                else hands.send(to, message);
+            }
+        });
+
+        long next = consortium.height();
+        for (var until = consortium.now().plusSeconds(10); consortium.now().compareTo(until) < 0; ) {
+            long from = next;
+            next = bank.awaitRead(gateway -> gateway.feed(from)).throughHeight() + 1;
+        }
+
+        long behindMillis = consortium.chain().commitAt(consortium.height()).timeMillis()
+                - consortium.chain().commitAt(next - 1).timeMillis();
+        assertTrue(behindMillis < 1000, "the feed is " + behindMillis + " ms behind");
+    }
+
+    private static Message firstBlockOf(FeedPage page, ClientMessage.Reply reply, SimNode server) {
+        FeedSection first = page.sections().getFirst();
+        BlockStore store = server.replica().follower().blocks();
+        StoredBlock block = store.block(first.height()).orElseThrow();
+        var end = BlockFeeds.of(block.block(), block.results()).endFor(page.bank());
+        var cut = new Finding.Feed(new FeedPage(page.bank(), page.start(), List.of(first), end));
+        return new ClientMessage.Reply(
+                reply.id(), reply.handovers(), store.anchor(first.height()).orElseThrow(), cut);
     }
 
     private static boolean isHead(Message message) {

@@ -66,7 +66,7 @@ final class BankLoad {
             int count = 0;
             while (count < limit && traffic.dueNanos(index, nextSequence + count) <= nowNanos) count++;
             if (count == 0) break;
-            send(nextSequence, count);
+            send(nextSequence, count, false);
             nextSequence += count;
         }
         if (pace.readsPerTransfer() > 0) readDue();
@@ -78,13 +78,13 @@ final class BankLoad {
         for (Answers open; nextRetryNanos <= nowNanos && door.isFree() && (open = retries.peek()) != null; ) {
             if (nowNanos < open.answeredNanos() + RETRY_AFTER_NANOS) return;
             retries.remove();
-            send(open.firstSequence(), open.count());
+            send(open.firstSequence(), open.count(), open.code() == Reply.PENDING);
             nextRetryNanos = Math.max(nextRetryNanos, nowNanos - RETRY_AFTER_NANOS) + (long) (open.count() / perNano);
         }
     }
 
-    private void send(int firstSequence, int count) {
-        door.send(traffic, firstSequence, count, new Reply(this, firstSequence, count));
+    private void send(int firstSequence, int count, boolean followsOpenAttempt) {
+        door.send(traffic, firstSequence, count, new Reply(this, firstSequence, count, followsOpenAttempt));
     }
 
     private void readDue() {
@@ -104,7 +104,7 @@ final class BankLoad {
 
     private void read(long account, long dueNanos) {
         long floor = highestHeight();
-        door.read(account, new Door.BalanceListener() {
+        door.read(account, floor, new Door.BalanceListener() {
             @Override
             public void answered(long minorUnits, long height) {
                 take(new Reading(account, minorUnits, height, floor, dueNanos, nowNanos()));

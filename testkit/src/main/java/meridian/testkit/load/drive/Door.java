@@ -11,7 +11,7 @@ public interface Door {
     void send(Traffic traffic, int firstSequence, int count, Reply reply);
 
     /// Asks for a proven balance. Some thread later calls one of the listener's methods.
-    void read(long account, BalanceListener listener);
+    void read(long account, long minHeight, BalanceListener listener);
 
     interface BalanceListener {
         void answered(long minorUnits, long height);

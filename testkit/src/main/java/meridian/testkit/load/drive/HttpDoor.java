@@ -80,8 +80,11 @@ final class HttpDoor implements Door {
     }
 
     @Override
-    public void read(long account, BalanceListener listener) {
-        String path = appendAccount(new StringBuilder("/v1/accounts/"), account).toString();
+    public void read(long account, long minHeight, BalanceListener listener) {
+        String path = appendAccount(new StringBuilder("/v1/accounts/"), account)
+                .append("?min_height=")
+                .append(minHeight)
+                .toString();
         connections.send(request(HttpMethod.GET, path, ""), response -> {
             if (response == null || response.status().code() != 200) {
                 listener.failed();

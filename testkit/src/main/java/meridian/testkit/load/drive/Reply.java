@@ -21,6 +21,7 @@ public final class Reply {
 
     private final BankLoad bank;
     private final int endSequence;
+    private final boolean followsOpenAttempt;
     private final List<Answers> runs = new ArrayList<>(2);
     private long answeredNanos;
 
@@ -31,7 +32,9 @@ public final class Reply {
     private long height;
     private int firstIndex;
 
-    Reply(BankLoad bank, int firstSequence, int count) {
+    /// @param followsOpenAttempt an earlier attempt was not refused and may still apply, so a refusal ends nothing
+    Reply(BankLoad bank, int firstSequence, int count, boolean followsOpenAttempt) {
+        this.followsOpenAttempt = followsOpenAttempt;
         this.bank = bank;
         this.firstSequence = firstSequence;
         this.endSequence = firstSequence + count;
@@ -68,13 +71,13 @@ public final class Reply {
         count = 0;
     }
 
-    private static int codeOf(Status status, String reason) {
+    private int codeOf(Status status, String reason) {
         return switch (status) {
             case APPLIED -> Outcome.APPLIED.code();
             case CANCELLED -> Outcome.CANCELLED.code();
             case DECLINED -> DECLINES.containsKey(reason) ? DECLINES.get(reason).code() : Answers.REJECTED;
             case PENDING -> PENDING;
-            case REFUSED -> Answers.REFUSED;
+            case REFUSED -> followsOpenAttempt ? PENDING : Answers.REFUSED;
             case CONFLICT, INVALID -> Answers.REJECTED;
         };
     }

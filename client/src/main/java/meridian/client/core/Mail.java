@@ -1,0 +1,51 @@
+package meridian.client.core;
+
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.Mailbox;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
+import meridian.protocol.port.Loop;
+
+/// The door by which nodes' messages reach the loop. It runs on the network's threads. Whatever it drops is asked for
+/// again.
+final class Mail {
+    /// For each node. A push is the result of at most a window, and a page or two may wait behind it.
+    private static final long SHARE_BYTES = Limits.MESSAGE_BYTES;
+
+    private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+    private static final int PROOF_BYTES = 1024;
+
+    private final Mailbox<Peer.Node> mailbox;
+    private final LongPredicate isAsked;
+    private final BiConsumer<Peer.Node, ClientMessage> receiver;
+
+    /// @param isAsked says on any thread whether the question with this id is open
+    Mail(Loop loop, LongPredicate isAsked, BiConsumer<Peer.Node, ClientMessage> receiver) {
+        this.mailbox = new Mailbox<>(loop, SHARE_BYTES, MAX_WAIT);
+        this.isAsked = isAsked;
+        this.receiver = receiver;
+    }
+
+    void offer(Peer.Node from, ClientMessage message) {
+        if (message instanceof ClientMessage.Reply reply && !isAsked.test(reply.id())) return;
+        ClientMessage screened = Balances.screen(message);
+        mailbox.post(from, bytesOf(screened), () -> receiver.accept(from, screened));
+    }
+
+    /// About what it keeps alive. Those that a busy gateway gets all the time are not encoded to find out.
+    private static long bytesOf(ClientMessage message) {
+        return switch (message) {
+            case ClientMessage.Executed executed ->
+                executed.batches().stream()
+                        .mapToLong(proof -> PROOF_BYTES + proof.outcomes().size())
+                        .sum();
+            case ClientMessage.Reply(var _, var handovers, var _, Finding.Balance(var proofs))
+            when handovers.isEmpty() -> (long) PROOF_BYTES * proofs.size();
+            default -> message.encoded().length;
+        };
+    }
+}

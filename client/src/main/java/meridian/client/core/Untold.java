@@ -1,0 +1,38 @@
+package meridian.client.core;
+
+import java.util.BitSet;
+import java.util.TreeMap;
+
+/// The certified outcomes that no caller has been told, because theirs had timed out. The next write that names one is
+/// told it as no replay. Only the gateway that signed a batch ever holds these, so no outcome is told so twice.
+final class Untold {
+    private static final int MAX_BATCHES = 16_384;
+
+    private record Place(long height, int index) implements Comparable<Place> {
+        @Override
+        public int compareTo(Place other) {
+            return height != other.height ? Long.compare(height, other.height) : Integer.compare(index, other.index);
+        }
+    }
+
+    private final TreeMap<Place, BitSet> byFirstPlace = new TreeMap<>();
+
+    /// @param slots positions within the batch that begins at this index
+    void add(long height, int firstIndex, BitSet slots) {
+        if (slots.isEmpty()) return;
+        byFirstPlace.put(new Place(height, firstIndex), slots);
+        if (byFirstPlace.size() > MAX_BATCHES) byFirstPlace.pollFirstEntry();
+    }
+
+    /// Says whether this outcome was untold, which from now on it is not.
+    boolean take(long height, int index) {
+        var batch = byFirstPlace.isEmpty() ? null : byFirstPlace.floorEntry(new Place(height, index));
+        if (batch == null || batch.getKey().height != height) return false;
+        BitSet slots = batch.getValue();
+        int slot = index - batch.getKey().index;
+        if (!slots.get(slot)) return false;
+        slots.clear(slot);
+        if (slots.isEmpty()) byFirstPlace.remove(batch.getKey());
+        return true;
+    }
+}

@@ -1,0 +1,154 @@
+package meridian.client.core;
+
+import static meridian.client.GatewayState.OPENING;
+import static meridian.client.GatewayState.WRITING;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import meridian.client.Reasons;
+import meridian.client.Status;
+import meridian.client.core.Admission.Denial;
+import meridian.client.core.GatewayStore.DamagedIndexException;
+import org.jspecify.annotations.Nullable;
+
+/// What becomes of each submission: it is admitted, waits, or is turned away.
+///
+/// A refusal says that this attempt was never sent. It also tells the caller that the gateway knows of no other, so one
+/// whose knowledge may be old says `pending` in its place.
+final class Writes {
+    /// Beyond those queued: room for a full window, and for retries that wait on it.
+    private static final int WAITING_BEYOND_QUEUE = 500_000;
+
+    /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
+    private static final int INDEX_SLACK = 5;
+
+    private final Environment environment;
+    private final Tenure tenure;
+    private final Fitness fitness;
+    private final Callers callers;
+    private Turns turns = new Turns();
+
+    Writes(Environment environment, Tenure tenure, Fitness fitness) {
+        this.environment = environment;
+        this.tenure = tenure;
+        this.fitness = fitness;
+        callers = new Callers(environment.loop(), this::whyUnanswered);
+    }
+
+    Callers callers() {
+        return callers;
+    }
+
+    /// Takes a caller's operations. They are signed at the next [Outbox#flush].
+    void submit(Submission submission) {
+        if (tenure.isLive() && isAdmitting()) admit(submission);
+        int limit = environment.settings().maxQueuedOperations() + (isAdmitting() ? WAITING_BEYOND_QUEUE : 0);
+        if (!tenure.isLive()) callers.leavePending(submission, Reasons.STOPPED);
+        else if (callers.operations() > limit) callers.leavePending(submission, Reasons.OVERLOADED);
+        else callers.update(submission);
+    }
+
+    /// A new life knows no label, since its opening may have voided the writes.
+    void lifeEnded() {
+        turns = new Turns();
+    }
+
+    void tick() {
+        turns.forgetDepartedCallers();
+    }
+
+    void readmitWaiting() {
+        for (Submission submission : callers.waiting()) {
+            if (!isAdmitting()) break;
+            admit(submission);
+            callers.update(submission);
+        }
+        tenure.outbox().flush();
+    }
+
+    /// Those who wait while the bank seems unable to pay. It may have been reinstated a moment ago, so they are
+    /// answered
+    /// only after a look at the ledger: see [#stillBarred].
+    List<Submission> barred() {
+        return bar() == null ? List.of() : callers.waiting();
+    }
+
+    /// The roster has been proven since these began to wait.
+    void stillBarred(List<Submission> submissions) {
+        String bar = bar();
+        if (bar == null || !tenure.isLive()) return;
+        Denial denial = new Denial(tenure.state() == WRITING ? Status.REFUSED : Status.PENDING, bar);
+        for (Submission submission : submissions) {
+            lookUp(submission, denial);
+            callers.leavePending(submission, bar);
+        }
+    }
+
+    private boolean isAdmitting() {
+        return tenure.state() != OPENING && bar() == null;
+    }
+
+    private @Nullable String bar() {
+        return fitness.barTo(tenure.paymentKey());
+    }
+
+    private String whyUnanswered() {
+        String bar = bar();
+        if (bar != null) return bar;
+        return fitness.isStuck() ? Reasons.CHAIN_STUCK : Reasons.TIMEOUT;
+    }
+
+    /// Admits a submission, and then those that waited for their turn behind it.
+    private void admit(Submission submission) {
+        List<Submission> next = admitInTurn(submission);
+        if (next.isEmpty()) return;
+        var due = new ArrayDeque<>(next);
+        while (!due.isEmpty() && tenure.state() == WRITING) {
+            Submission follower = due.remove();
+            due.addAll(admitInTurn(follower));
+            callers.update(follower);
+        }
+    }
+
+    /// One whose turn has not come waits, unless nothing new is accepted anyway.
+    private List<Submission> admitInTurn(Submission submission) {
+        Denial denial = denial();
+        boolean isItsTurn = turns.hasCome(submission);
+        if (denial != null) turnAwayThoseOutOfTurn(denial);
+        if (!isItsTurn && denial == null) turns.await(submission);
+        else if (lookUp(submission, denial) && isItsTurn) return turns.passed(submission);
+        return List.of();
+    }
+
+    /// They came earlier and may hold the same ids, which must not be signed after a refusal.
+    private void turnAwayThoseOutOfTurn(Denial denial) {
+        for (Submission early : turns.takeWaiting()) {
+            lookUp(early, denial);
+            callers.update(early);
+        }
+    }
+
+    /// Says whether the index could be read.
+    private boolean lookUp(Submission submission, @Nullable Denial denial) {
+        try {
+            Admission.admit(environment.store(), tenure.outbox(), callers, submission, denial);
+            return true;
+        } catch (DamagedIndexException e) {
+            tenure.indexFailed(e);
+            if (tenure.state() != OPENING) submission.leaveRestPending(Reasons.NOT_THE_WRITER);
+            return false;
+        }
+    }
+
+    private @Nullable Denial denial() {
+        if (tenure.state() != WRITING) return Denial.NOT_THE_WRITER;
+        Outbox outbox = tenure.outbox();
+        int backlog = outbox.queuedOperations() + tenure.chain().unindexedOperations() / INDEX_SLACK;
+        boolean isFull = backlog >= environment.settings().maxQueuedOperations() || outbox.isBackedUp();
+        if (!isFull && fitness.hasQuorum()) return null;
+        // To sign is always safe, and is the quickest look: if another gateway has taken over, the batch is void.
+        if (fitness.hasJustWoken()) return isFull ? new Denial(Status.PENDING, Reasons.OVERLOADED) : null;
+        Status status = tenure.mayBeSuperseded() ? Status.PENDING : Status.REFUSED;
+        return new Denial(status, fitness.hasQuorum() ? Reasons.OVERLOADED : Reasons.NO_QUORUM);
+    }
+}

@@ -1,0 +1,163 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.Attempts;
+import meridian.client.ClientSettings;
+import meridian.client.Status;
+import meridian.client.Turn;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.Operation;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.ImpatientCallers;
+import meridian.testkit.simulation.Payment;
+import meridian.testkit.simulation.SimAccount;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+
+/// A caller who follows the manual never gives up a transfer that applies, and is told of each for the first time once.
+/// The simulation checks every answer for that.
+class TrueAnswersTest {
+    private final Consortium consortium = Simulation.withSeed(104)
+            .standbys(1)
+            .tuned(tuning ->
+                    tuning.with(ClientSettings.DEFAULT.withWindowBatches(1).withMaxQueuedOperations(3)))
+            .start();
+    private final SimAccount alice = consortium.accountHolding(1000);
+    private final SimAccount bob = consortium.accountHolding(0);
+    private final SimBank bank = alice.bank();
+    private final SimGateway writer = bank.gateway();
+
+    @Test
+    void aRefusalThatOvertookAnEarlierCopyIsNoReasonToGiveUp() {
+        Operation transfer = transfer();
+        var attempts = new Attempts();
+        attempts.begin();
+        attempts.begin();
+
+        Runnable relieve = overload();
+        Answer resend = await(writer.submit(transfer, null, ofSeconds(1)));
+        assertEquals(Status.REFUSED, resend.status());
+        assertEquals(Status.PENDING, attempts.answered(resend).status());
+
+        relieve.run();
+        Answer firstCopy = await(writer.submit(transfer, null, ofSeconds(1)));
+        assertEquals(Status.APPLIED, attempts.answered(firstCopy).status());
+    }
+
+    @Test
+    void impatientCallersGiveUpOnlyWhatNeverAppliesWhileTheirGatewayIsOverloadedOnAndOff() {
+        var callers = new ImpatientCallers(consortium, consortium.newDice()).start(bank, 40);
+        for (int round = 0; round < 6; round++) {
+            Runnable relieve = overload();
+            consortium.runFor(ofMillis(700));
+            relieve.run();
+        }
+        callers.stop();
+        consortium.runFor(ofSeconds(8));
+
+        assertFalse(callers.idsThatAre(Status.REFUSED).isEmpty());
+        assertFalse(callers.idsThatAre(Status.APPLIED).isEmpty());
+    }
+
+    @Test
+    void aGatewayDoesNotRefuseAnIdAndThenSignTheCopyThatWaitedForItsTurn() {
+        Operation transfer = transfer();
+        var first = new Turn(new UUID(0, 1), null);
+        var waiting = writer.submit(transfer, new Turn(new UUID(0, 2), first.label()), ofSeconds(10));
+        Runnable relieve = overload();
+        assertEquals(
+                Status.REFUSED,
+                await(writer.submit(transfer, null, ofSeconds(1))).status());
+
+        relieve.run();
+        await(writer.submit(transfer(), first, ofSeconds(1)));
+        assertEquals(Status.REFUSED, await(waiting).status());
+    }
+
+    @Test
+    void aWokenWriterLooksBeforeItAnswersForIdsThatItsSparePaid() {
+        SimGateway spare = bank.addSpare();
+        writer.pause();
+        bank.switchTo(spare);
+        Payment paid = consortium.awaitCertificate(alice.pay(bob, 10));
+        consortium.runFor(ofSeconds(3));
+
+        consortium.network().delay(envelope -> envelope.isTo(writer), ofMillis(100));
+        consortium.network().drop(envelope -> envelope.carries(ClientMessage.Certified.class));
+        writer.resume();
+        Answer answer = await(writer.submit(paid.operation(), null, ofSeconds(3)));
+
+        assertNotEquals(Status.REFUSED, answer.status());
+    }
+
+    @Test
+    void twoGatewaysThatEachAcceptedAnIdDoNotBothCallItNew() {
+        SimGateway spare = bank.addSpare();
+        Operation transfer = transfer();
+        var lost = consortium
+                .network()
+                .drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
+        var atWriter = writer.submit(transfer, null, ofSeconds(10));
+        consortium.runFor(ofMillis(10));
+        writer.pause();
+        bank.switchTo(spare);
+        assertFalse(await(spare.submit(transfer, null, ofSeconds(10))).replayed());
+
+        lost.end();
+        writer.resume();
+        bank.switchTo(writer);
+        assertTrue(await(atWriter).replayed());
+    }
+
+    @Test
+    void theFirstReportOfAnOutcomeIsNotAReplayEvenIfTheFirstAttemptTimedOut() {
+        for (Duration pause : List.of(Duration.ZERO, ofSeconds(2))) {
+            Operation transfer = transfer();
+            var slow = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+            assertEquals(
+                    Status.PENDING,
+                    await(writer.submit(transfer, null, ofMillis(1))).status());
+            slow.end();
+            consortium.runFor(pause);
+            await(writer.lookup(transfer.id(), 0));
+
+            assertFalse(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
+            assertTrue(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
+        }
+    }
+
+    /// Fills the gateway's window and queue, and returns what empties them.
+    private Runnable overload() {
+        var stall = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+        for (int i = 0; i < 4; i++) {
+            alice.pay(bob, 1);
+            consortium.runFor(ofMillis(10));
+        }
+        return () -> {
+            stall.end();
+            consortium.runFor(ofMillis(500));
+        };
+    }
+
+    private Operation transfer() {
+        return new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 1);
+    }
+
+    private <T> T await(CompletableFuture<T> call) {
+        consortium.await("an answer", call::isDone);
+        return call.join();
+    }
+}
