@@ -109,10 +109,11 @@ public final class EpochChain {
         return handoversFrom(epoch).stream().anyMatch(Handover.Restarted.class::isInstance);
     }
 
-    /// What a receipt must carry beside this valid certificate. One without signatures needs its epoch's end too.
+    /// What a receipt must carry beside this valid certificate. One without signatures needs its restart too.
     public List<Handover> handoversFor(Certificate<Commit> certificate) {
-        long epoch = certificate.statement().epoch();
-        return handoversTo(certificate.signatures().isEmpty() ? epoch + 1 : epoch);
+        Commit commit = certificate.statement();
+        Handover restart = certificate.signatures().isEmpty() ? restartThatOrdered(commit) : null;
+        return handoversTo(restart == null ? commit.epoch() : restart.next().epoch());
     }
 
     /// What leads from the genesis to the committee of `epoch`.
@@ -131,7 +132,9 @@ public final class EpochChain {
         if (end != null && commit.height() == end.last().height()) {
             // A restart may stand in for a certificate that did exist, so each form of the same end meets the other.
             boolean isTheEnd = commit.equals(end.last());
-            if (isTheEnd && certificate.signatures().isEmpty()) return Verdict.VALID;
+            if (isTheEnd && certificate.signatures().isEmpty() && restartThatOrdered(commit) != null) {
+                return Verdict.VALID;
+            }
             if (!isTheEnd && end instanceof Handover.Restarted) return Verdict.OUTSIDE_EPOCH;
         }
         return certificate.isValid(domain, committee) ? Verdict.VALID : Verdict.NO_QUORUM;
@@ -186,6 +189,14 @@ public final class EpochChain {
                         && handover.next().epoch() == epoch() + 1
                         && handover.next().firstHeight() == handover.last().height() + 1,
                 "a handover's committee does not follow its last height");
+    }
+
+    private @Nullable Handover restartThatOrdered(Commit end) {
+        for (Handover handover : handoversFrom(end.epoch())) {
+            if (handover instanceof Handover.Restarted(var restart, var _)
+                    && restart.order().ends().contains(end)) return handover;
+        }
+        return null;
     }
 
     private int position(long epoch) {

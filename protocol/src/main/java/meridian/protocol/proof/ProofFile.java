@@ -103,7 +103,13 @@ final class ProofFile {
 
     /// The anchor's commit, once the way to it from the genesis has been checked.
     static Commit certified(Anchor anchor, List<Handover> handovers, Genesis genesis, SignatureScheme scheme) {
-        EpochChain.of(genesis, scheme).extend(handovers).verify(anchor.certificate());
+        EpochChain epochs = EpochChain.of(genesis, scheme).extend(handovers);
+        Certificate<Commit> certificate = anchor.certificate();
+        // A file may leave the signatures of an epoch's last height to the handover that it carries.
+        Handover end = epochs.endOf(certificate.statement().epoch());
+        boolean leftToHandover =
+                certificate.signatures().isEmpty() && end != null && end.last().equals(certificate.statement());
+        if (!leftToHandover) epochs.verify(certificate);
         require(
                 anchor.isLinked(),
                 "the certificate's history does not hold height "
@@ -113,11 +119,12 @@ final class ProofFile {
 
     static String describe(Anchor anchor) {
         Commit commit = anchor.commit();
-        return "height %d (%s), certified by %d members of epoch %d"
+        int signers = anchor.certificate().signatures().size();
+        return "height %d (%s), certified by %s of epoch %d"
                 .formatted(
                         commit.height(),
                         Instant.ofEpochMilli(commit.timeMillis()),
-                        anchor.certificate().signatures().size(),
+                        signers == 0 ? "the handover at the end" : signers + " members",
                         anchor.certificate().statement().epoch());
     }
 

@@ -105,6 +105,14 @@ class EpochChainTest {
     }
 
     @Test
+    void aCertificateWithNoSignaturesCountsOnlyForAnEndThatARestartOrdered() {
+        Commit end = commit(1, 10, second);
+        EpochChain chain = founded.extend(Handover.of(certify(first, end)));
+
+        assertEquals(NO_QUORUM, chain.check(new Certificate<>(end, List.of())));
+    }
+
+    @Test
     void aRestartCoversASwapThatWasExecutedAndNeverCertified() {
         var third = new Committee(3, 12, first.members());
         var order = new Restart.Order(List.of(commit(1, 10, second), commit(2, 11, third)));
