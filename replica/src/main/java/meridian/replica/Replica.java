@@ -2,6 +2,7 @@ package meridian.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -13,7 +14,9 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
+import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Node;
 import meridian.protocol.vote.Certificate;
@@ -77,7 +80,13 @@ public final class Replica implements Part {
 
     @Override
     public void receive(Peer from, Message message) {
+        if (!accountability.admit(from, message)) return;
         for (Part part : parts) part.receive(from, message);
+    }
+
+    @Override
+    public boolean wants(Peer from, Lane lane) {
+        return !(from instanceof Peer.Gateway && lane == Lane.DATA && catchup.isFarBehind());
     }
 
     @Override
@@ -249,6 +258,11 @@ public final class Replica implements Part {
         public void withStored(Consumer<LongFunction<@Nullable StoredBlock>> reader) {
             follower.withBlocks(
                     store -> reader.accept(height -> store.block(height).orElse(null)));
+        }
+
+        @Override
+        public void withResults(Consumer<LongFunction<Optional<BlockResults>>> reader) {
+            follower.withBlocks(store -> reader.accept(store::resultsAt));
         }
     }
 }

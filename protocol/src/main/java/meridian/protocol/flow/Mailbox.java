@@ -43,6 +43,7 @@ public final class Mailbox<S> {
             Comparator.<Letter<S>>comparingLong(Letter::turn).thenComparingLong(Letter::number));
     private long turn;
     private long added;
+    private long heldBytes;
 
     public Mailbox(Loop loop, long shareBytes, Duration maxWait) {
         this(loop, _ -> shareBytes, maxWait);
@@ -86,6 +87,7 @@ public final class Mailbox<S> {
                 shares.put(sender, share);
             }
             share.heldBytes += chargedBytes;
+            heldBytes += chargedBytes;
             share.lastTurn = Math.max(share.lastTurn, turn) + chargedBytes;
             letters.add(new Letter<>(sender, chargedBytes, share.lastTurn, added++, nowNanos, task, ifExpired));
         }
@@ -108,6 +110,11 @@ public final class Mailbox<S> {
         return letters.size();
     }
 
+    /// What all senders hold together.
+    public synchronized long heldBytes() {
+        return heldBytes;
+    }
+
     public boolean isEmpty() {
         return size() == 0;
     }
@@ -116,6 +123,7 @@ public final class Mailbox<S> {
         Letter<S> next = letters.poll();
         if (next == null) return null;
         turn = next.turn;
+        heldBytes -= next.bytes;
         shares.computeIfPresent(next.sender, (_, share) -> {
             share.heldBytes -= next.bytes;
             return share.heldBytes == 0 ? null : share;

@@ -3,6 +3,7 @@ package meridian.protocol.message;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
@@ -21,7 +22,8 @@ public sealed interface EvidenceMessage extends Message {
     Variants<EvidenceMessage> VARIANTS = new Variants<EvidenceMessage>("evidence message")
             .with(1, Report.class, Report::read)
             .with(2, Acknowledge.class, in -> new Acknowledge(Marks.read(in)))
-            .with(3, Dispute.class, in -> new Dispute(in.list(MAX_STATEMENTS, Signed::readAny)));
+            .with(3, Dispute.class, in -> new Dispute(in.list(MAX_STATEMENTS, Signed::readAny)))
+            .with(4, Forked.class, in -> new Forked(LedgerFork.read(in)));
 
     @Override
     default Lane lane() {
@@ -88,6 +90,14 @@ public sealed interface EvidenceMessage extends Message {
         @Override
         public void write(Writer out) {
             out.put(upTo);
+        }
+    }
+
+    /// Sent once a second by whoever holds a fork that no ceremony has settled.
+    record Forked(LedgerFork fork) implements EvidenceMessage {
+        @Override
+        public void write(Writer out) {
+            out.put(fork);
         }
     }
 

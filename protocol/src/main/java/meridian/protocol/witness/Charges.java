@@ -1,30 +1,41 @@
 package meridian.protocol.witness;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Member;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
-/// The proofs held, one for each seat and epoch, and the halt that too many of them bring. It also keeps the
+/// The proofs held, one for each seat and epoch, the forks shown, and the halt that they bring. It also keeps the
 /// committees, since every check needs them.
 final class Charges {
     private final Host host;
+    private final Senders senders;
     private final Consumer<Misbehaviour> spread;
-    private final Map<Long, Map<Integer, Charge>> byEpoch = new TreeMap<>();
+    private final NavigableMap<Long, Map<Integer, Charge>> byEpoch = new TreeMap<>();
+    private final List<LedgerFork> forks = new ArrayList<>();
     private EpochChain epochs;
     private @Nullable String haltReason;
 
-    Charges(EpochChain epochs, Host host, Consumer<Misbehaviour> spread) {
+    Charges(EpochChain epochs, Host host, Senders senders, Consumer<Misbehaviour> spread) {
         this.epochs = epochs;
         this.host = host;
+        this.senders = senders;
         this.spread = spread;
     }
 
@@ -38,14 +49,15 @@ final class Charges {
         reviewHalt();
     }
 
-    void restore(List<Charge> stored) {
-        stored.forEach(this::keep);
+    void restore(CaseFile stored) {
+        stored.charges().forEach(this::keep);
+        forks.addAll(stored.forks());
         reviewHalt();
     }
 
     boolean isGenuine(Signed<?> signed) {
         Committee committee = epochs.committeeOf(signed.statement().epoch());
-        return committee != null && signed.isValid(epochs.domain(), committee);
+        return committee != null && senders.checked(signed.isValid(epochs.domain(), committee));
     }
 
     /// Whether the signer is already proved a cheat in that epoch, so that nothing more it signs is of interest.
@@ -58,7 +70,7 @@ final class Charges {
     boolean press(Misbehaviour proof) {
         if (covers(proof.first())) return true;
         Committee committee = epochs.committeeOf(proof.epoch());
-        if (committee == null || !proof.isValid(epochs.domain(), committee)) return false;
+        if (committee == null || !senders.checked(proof.isValid(epochs.domain(), committee))) return false;
         var charge = new Charge(proof, committee);
         keep(charge);
         host.proved(charge);
@@ -74,6 +86,49 @@ final class Charges {
         }
     }
 
+    /// Checks what a peer says is a fork.
+    void hear(LedgerFork fork) {
+        Committee committee = epochs.committeeOf(fork.epoch());
+        if (committee != null && isNews(fork) && senders.checked(fork.isValid(epochs.domain(), committee)))
+            expose(fork);
+    }
+
+    /// Takes a fork whose signatures hold.
+    void expose(LedgerFork fork) {
+        if (!isNews(fork)) return;
+        forks.add(fork);
+        reviewHalt();
+        host.forked(fork);
+        accuseSigners(fork);
+    }
+
+    void accuseSigners(LedgerFork fork) {
+        for (Signed<?> signed : fork.one().signed())
+            compare(signed, fork.other().signed());
+    }
+
+    /// Later committees that a forked one vouched for are no better than it, so only a ceremony settles a fork.
+    @Nullable
+    LedgerFork standingFork() {
+        return forks.stream()
+                .filter(fork -> !epochs.wasRestartedSince(fork.epoch()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /// The last results of past epochs that had enough cheats to fork, newest first.
+    Stream<Commit> doubtfulEnds() {
+        return byEpoch.descendingMap().entrySet().stream()
+                .filter(entry -> entry.getKey() < epochs.epoch() && !epochs.wasRestartedSince(entry.getKey()))
+                .filter(entry -> entry.getValue().size()
+                        > requireNonNull(epochs.committeeOf(entry.getKey())).faults())
+                .map(entry -> requireNonNull(epochs.endOf(entry.getKey())).last());
+    }
+
+    private boolean isNews(LedgerFork fork) {
+        return standingFork() == null && !epochs.wasRestartedSince(fork.epoch());
+    }
+
     private void keep(Charge charge) {
         byEpoch.computeIfAbsent(charge.proof().epoch(), _ -> new TreeMap<>())
                 .put(charge.proof().seat(), charge);
@@ -81,30 +136,29 @@ final class Charges {
     }
 
     private void reviewHalt() {
-        String reason = byEpoch.values().stream()
-                .map(seats -> List.copyOf(seats.values()))
-                .filter(this::halts)
-                .findFirst()
-                .map(Charges::explain)
-                .orElse(null);
+        LedgerFork fork = standingFork();
+        String reason = fork != null ? fork.describe() : tooManyInOffice();
         if (Objects.equals(reason, haltReason)) return;
         haltReason = reason;
         host.halted(reason);
     }
 
-    /// Later committees that the corrupt one vouched for are no better than it, so only a ceremony ends the halt.
-    private boolean halts(List<Charge> ofOneEpoch) {
-        Committee committee = ofOneEpoch.getFirst().committee();
-        return ofOneEpoch.size() > committee.faults() && !epochs.wasRestartedSince(committee.epoch());
-    }
-
-    private static String explain(List<Charge> ofOneEpoch) {
-        Committee committee = ofOneEpoch.getFirst().committee();
-        String culprits = ofOneEpoch.stream()
-                .map(charge ->
-                        charge.culprit().name() + " of " + charge.culprit().bankName())
+    /// A cheat that has been replaced no longer counts.
+    private @Nullable String tooManyInOffice() {
+        Committee committee = epochs.current();
+        List<Member> cheats =
+                committee.members().stream().filter(this::isCharged).toList();
+        if (cheats.size() <= committee.faults()) return null;
+        String names = cheats.stream()
+                .map(cheat -> cheat.name() + " of " + cheat.bankName())
                 .collect(Collectors.joining(", "));
         return "%s members of epoch %s are proved to have cheated (%s), and the ledger tolerates %s"
-                .formatted(ofOneEpoch.size(), committee.epoch(), culprits, committee.faults());
+                .formatted(cheats.size(), committee.epoch(), names, committee.faults());
+    }
+
+    private boolean isCharged(Member member) {
+        return byEpoch.values().stream()
+                .flatMap(seats -> seats.values().stream())
+                .anyMatch(charge -> charge.culprit().votingKey().equals(member.votingKey()));
     }
 }

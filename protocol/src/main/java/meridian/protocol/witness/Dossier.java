@@ -1,5 +1,6 @@
 package meridian.protocol.witness;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Rank;
@@ -22,14 +24,15 @@ final class Dossier {
     private static final int MAX_STRAYS = 1024;
     private static final int MAX_VIEWS = 256;
     private static final int MAX_UNTRACED = 16;
+    private static final Duration BURST = Duration.ofSeconds(2);
 
     /// Where an honest member signs at most one vote of a kind, or one COMMIT.
     private record Position(Vote.@Nullable Kind kind, long view, long height) {}
 
     /// Separate, so that strays at invented views and heights cannot crowd out those near the [Frontier].
-    final Allowance near;
+    final TokenBucket near;
 
-    final Allowance far;
+    final TokenBucket far;
 
     /// A COMMIT that contradicts a result. It is traced before the others, which a flood could replace.
     @Nullable
@@ -52,8 +55,8 @@ final class Dossier {
     private final NavigableMap<Long, Rank> packedCeilings = new TreeMap<>();
 
     Dossier(int straysPerSecond, long nowNanos) {
-        near = new Allowance(straysPerSecond, nowNanos);
-        far = new Allowance(straysPerSecond, nowNanos);
+        near = new TokenBucket(straysPerSecond, BURST, nowNanos);
+        far = new TokenBucket(straysPerSecond, BURST, nowNanos);
     }
 
     /// The stray that says exactly this, if there is one.

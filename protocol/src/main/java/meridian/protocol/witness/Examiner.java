@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -35,7 +36,8 @@ final class Examiner {
     private final Window window;
     private final Dossiers dossiers;
     private final Charges charges;
-    private final Host host;
+    private final Senders senders;
+    private final ForkFinder forkFinder;
     private final Consumer<Signed<?>> spread;
 
     Examiner(
@@ -44,14 +46,16 @@ final class Examiner {
             Window window,
             Dossiers dossiers,
             Charges charges,
-            Host host,
+            Senders senders,
+            ForkFinder forkFinder,
             Consumer<Signed<?>> spread) {
         this.settings = settings;
         this.frontier = frontier;
         this.window = window;
         this.dossiers = dossiers;
         this.charges = charges;
-        this.host = host;
+        this.senders = senders;
+        this.forkFinder = forkFinder;
         this.spread = spread;
     }
 
@@ -78,6 +82,7 @@ final class Examiner {
 
     private void judge(Slot slot, Committee committee, long nowNanos) {
         if (slot.result == null) inferResult(slot, committee);
+        forkFinder.inspect(slot, committee, nowNanos);
         if (slot.place.isOfView()) slot.waiting.sort(LOWEST_LOCK_FIRST);
         List<Dossier> seats = dossiers.of(committee, nowNanos);
         var agreeing = new ArrayList<Signed<?>>(slot.waiting.size());
@@ -89,10 +94,10 @@ final class Examiner {
                 agreeing.add(signed);
                 charges.compare(signed, slot.rivals);
                 noteAgreeing(signed, slot, seats.get(signed.seat()), nowNanos);
-            } else if (isNews(signed, committee, nowNanos)
-                    && !slot.hasRival(signed)
-                    && !examine(signed, slot, committee, nowNanos)) {
-                deferred.add(entry);
+            } else if (isNews(signed, committee, nowNanos) && !slot.hasRival(signed)) {
+                senders.charging(entry.from(), () -> {
+                    if (!examine(signed, slot, committee, nowNanos)) deferred.add(entry);
+                });
             }
         }
         window.change(slot, () -> slot.pack(agreeing, seats.size(), charges::isGenuine));
@@ -147,15 +152,15 @@ final class Examiner {
         boolean decisive = Frontier.isDecisive(stray, slot, committee);
         boolean near = decisive || frontier.isNear(stray.statement(), committee);
         boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.isLowestLock(nullify);
-        Allowance allowance = near ? dossier.near : dossier.far;
-        if (!decisive && !deniesMore && !allowance.isLeft(nowNanos)) return false;
+        TokenBucket allowance = near ? dossier.near : dossier.far;
+        if (!decisive && !deniesMore && !allowance.hasTokens(nowNanos)) return false;
         if (!charges.isGenuine(stray)) return true;
-        boolean allowed = allowance.trySpend(nowNanos);
+        boolean allowed = allowance.tryTake(1, nowNanos);
         record(stray, dossier);
         if (decisive) window.change(slot, () -> slot.rivals.add(stray));
-        if (decisive && stray.statement() instanceof Commit rival) {
+        if (decisive && stray.statement() instanceof Commit) {
             if (dossier.rivalCommit == null) dossier.rivalCommit = stray;
-            if (allowed) confront(rival, slot, committee, nowNanos);
+            if (allowed) confront(slot, nowNanos);
         }
         return true;
     }
@@ -188,20 +193,10 @@ final class Examiner {
     }
 
     /// A genuine COMMIT contradicts the result held here. That result may be the false one, so others get to see it.
-    private void confront(Commit rival, Slot slot, Committee committee, long nowNanos) {
-        Commit result = slot.result;
-        if (result == null) return;
+    private void confront(Slot slot, long nowNanos) {
         for (Signed<?> commit : slot.commits()) {
             if (slot.agrees(commit.statement())) hasten(commit, nowNanos);
         }
-        var backers = new ArrayList<>(slot.commits());
-        backers.removeIf(commit -> !commit.statement().equals(rival));
-        for (Dossier dossier : dossiers.of(committee, nowNanos)) {
-            Signed<?> backer = dossier.find(rival);
-            if (backer != null) backers.add(backer);
-        }
-        Certificate<Commit> certificate = backers.size() < committee.quorum() ? null : certify(backers, committee);
-        if (certificate != null && slot.ownResult) host.contradicted(certificate, result);
     }
 
     private @Nullable Certificate<Commit> certify(List<Signed<?>> commits, Committee committee) {

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.EvidenceMessage.Marks;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /// Delivers strays, proofs and results to each listener until it has acknowledged them. One page is in flight at a
 /// time, and a listener that does not answer gets only a small page each second.
 final class Gossip {
+    /// How many ends of past epochs are reported beside the latest result.
+    static final int MAX_DOUBTFUL_ENDS = 15;
+
     private static final long RETRY_NANOS = 1_000_000_000L;
     private static final int RETRY_PAGE = 4;
     private static final int MAX_STRAYS = 8192;
@@ -42,7 +46,7 @@ final class Gossip {
     Gossip(Network network, long session, boolean everyResult) {
         this.network = network;
         this.session = session;
-        results = new Backlog<>(everyResult ? MAX_RESULTS : 1);
+        results = new Backlog<>(everyResult ? MAX_RESULTS : 1 + MAX_DOUBTFUL_ENDS);
     }
 
     /// Gateways listen for as long as they are connected; these are the nodes.
@@ -78,6 +82,11 @@ final class Gossip {
 
     void flush(long nowNanos) {
         listeners.forEach((peer, listener) -> report(peer, listener, nowNanos));
+    }
+
+    /// Needs no acknowledgement, since it is repeated for as long as the fork stands.
+    void show(LedgerFork fork) {
+        network.broadcast(List.copyOf(listeners.keySet()), new EvidenceMessage.Forked(fork));
     }
 
     private void report(Peer peer, Listener listener, long nowNanos) {

@@ -2,6 +2,7 @@ package meridian.protocol.witness;
 
 import java.util.function.Consumer;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour.Divergence;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -13,17 +14,26 @@ public interface Host {
     /// start.
     void proved(Charge charge);
 
-    /// More members are proved to lie than the ledger tolerates, so no certificate can be trusted. Called again with
-    /// null when a restart ceremony has replaced them.
+    /// The first sign of a fork since the last restart ceremony. The host stores it durably, and hands it back at its
+    /// next start.
+    void forked(LedgerFork fork);
+
+    /// No certificate can be trusted: the ledger has forked, or more of the members in office are proved to lie than it
+    /// tolerates. Called again with null once that no longer holds.
     void halted(@Nullable String reason);
 
     /// A quorum has signed another result than the host's own.
     default void contradicted(Certificate<Commit> certificate, Commit own) {}
 
-    /// Asks for a height that the witness has forgotten. A host that has it answers with [Witness#recalled].
-    default void recall(long height) {}
+    /// Asks for a height that the witness has forgotten. A host that has it answers with [Witness#recalled]. Either way
+    /// it then calls `done`, on any thread.
+    default void recall(long height, Runnable done) {
+        done.run();
+    }
 
-    /// Asks for the leaf of `height` in the host's history as of `laterHeight`. The answer may come on any thread, or
-    /// never.
-    default void trace(long height, long laterHeight, Consumer<Divergence> answer) {}
+    /// Asks for the leaf of `height` in the host's history as of `laterHeight`. The answer comes on any thread, and is
+    /// null if the host lacks the blocks.
+    default void trace(long height, long laterHeight, Consumer<@Nullable Divergence> answer) {
+        answer.accept(null);
+    }
 }

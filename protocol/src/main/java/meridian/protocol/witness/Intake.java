@@ -1,30 +1,35 @@
 package meridian.protocol.witness;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
-/// Files arriving statements and results. A signature is checked here only if it seems to prove an offence, or if its
-/// sender has used up its room.
+/// Files arriving statements and results. A signature is checked here only if it seems to prove an offence, if it would
+/// cost a read of the host's disk, or if its sender has used up its room.
 final class Intake {
     private static final int URGENT_PER_SECOND = 5;
-    private static final int RECALLS_PER_SECOND = 50;
+    private static final int RECALLS_PER_SECOND = 8;
+    private static final Duration BURST = Duration.ofSeconds(2);
 
     private final Frontier frontier;
     private final Window window;
     private final Dossiers dossiers;
     private final Charges charges;
-    private final Host host;
+    private final Errands errands;
     private final Consumer<Signed<?>> urgent;
-    private final Allowance urgency;
-    private final Allowance recalls;
+    private final TokenBucket urgency;
+    private final Map<Integer, TokenBucket> recallsBySeat = new HashMap<>();
 
     /// @param urgent takes a proposal that the other members should see now, without waiting for a result
     Intake(
@@ -32,17 +37,16 @@ final class Intake {
             Window window,
             Dossiers dossiers,
             Charges charges,
-            Host host,
+            Errands errands,
             Consumer<Signed<?>> urgent,
             long nowNanos) {
         this.frontier = frontier;
         this.window = window;
         this.dossiers = dossiers;
         this.charges = charges;
-        this.host = host;
+        this.errands = errands;
         this.urgent = urgent;
-        urgency = new Allowance(URGENT_PER_SECOND, nowNanos);
-        recalls = new Allowance(RECALLS_PER_SECOND, nowNanos);
+        urgency = new TokenBucket(URGENT_PER_SECOND, BURST, nowNanos);
     }
 
     void settle(Commit result, long view, long nowNanos) {
@@ -55,17 +59,28 @@ final class Intake {
         slot.ownResult = true;
     }
 
-    /// Has the host bring back its result, if it may have one that the window lacks.
-    void recall(Place place, long nowNanos) {
+    /// Whether the host may have a result there that the window lacks.
+    boolean isForgotten(Place place) {
         Commit latest = frontier.latest();
-        boolean past = latest != null && place.height() > 0 && place.height() <= latest.height();
-        if (past && window.find(place) == null && recalls.trySpend(nowNanos)) host.recall(place.height());
+        if (latest == null || place.height() <= 0 || place.height() > latest.height()) return false;
+        Slot slot = window.find(place);
+        return slot == null || !slot.ownResult;
+    }
+
+    /// Only a COMMIT can contradict a stored block, and only a genuine one is worth a read.
+    private void recallFor(Signed<?> signed, Place place, long nowNanos) {
+        if (!(signed.statement() instanceof Commit) || !isForgotten(place)) return;
+        TokenBucket signer =
+                recallsBySeat.computeIfAbsent(signed.seat(), _ -> new TokenBucket(RECALLS_PER_SECOND, BURST, nowNanos));
+        if (!signer.hasTokens(nowNanos) || !charges.isGenuine(signed)) return;
+        signer.take(1, nowNanos);
+        errands.recall(signer, place.height());
     }
 
     void file(Signed<?> signed, @Nullable Peer from, long nowNanos) {
         if (signed.seat() >= Committee.MAX_SIZE || isKnownOrForged(signed)) return;
         Place place = Place.of(signed.statement());
-        recall(place, nowNanos);
+        recallFor(signed, place, nowNanos);
         Slot slot = window.find(place);
         List<Slot.Waiting> waiting = slot == null ? List.of() : slot.waiting;
         int fromSamePeer = 0;
@@ -86,7 +101,7 @@ final class Intake {
                 from == null || (fromSamePeer < 4 * charges.epochs().current().size() && window.hasRoom(signed, from));
         if (!hasRoom && !mustBeKept(signed, slot)) return;
         window.open(place, nowNanos).waiting.add(new Slot.Waiting(signed, from, !hasRoom));
-        if (disputed != null && !charges.covers(disputed) && urgency.trySpend(nowNanos)) urgent.accept(disputed);
+        if (disputed != null && !charges.covers(disputed) && urgency.tryTake(1, nowNanos)) urgent.accept(disputed);
     }
 
     /// A sender that has filled its room cannot have what matters dropped. One genuine statement is kept for each

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
@@ -40,6 +41,10 @@ final class Slot {
     /// flood can push them out of a [Dossier].
     final List<Signed<?>> rivals = new ArrayList<>(0);
 
+    /// A valid certificate that contradicts the result, or the end of the epoch.
+    @Nullable
+    Certificate<Commit> rivalCertificate;
+
     long openedNanos;
 
     @Nullable
@@ -52,6 +57,7 @@ final class Slot {
     boolean ownResult;
 
     private byte[] packed = NOTHING;
+    private boolean certificateRecalled;
     private long finalizingSeats;
     private long lowestFinalizedView = Long.MAX_VALUE;
     private long highestFinalizedView;
@@ -73,6 +79,22 @@ final class Slot {
         all.addAll(rivals);
         for (Waiting entry : waiting) all.add(entry.signed());
         return all;
+    }
+
+    /// The same as [#all], with what is known of each.
+    List<Waiting> entries() {
+        var entries = new ArrayList<Waiting>();
+        for (Signed<?> signed : rivals) entries.add(new Waiting(signed, null, true));
+        for (Signed<?> signed : unpacked()) entries.add(new Waiting(signed, null, false));
+        entries.addAll(waiting);
+        return entries;
+    }
+
+    /// True only once, since the answer opens the slot again.
+    boolean mayRecallCertificate() {
+        boolean first = !certificateRecalled;
+        certificateRecalled = true;
+        return first;
     }
 
     List<Signed<?>> commits() {
@@ -134,7 +156,7 @@ final class Slot {
     }
 
     int bytes() {
-        return OVERHEAD_BYTES + packed.length + rivals.size() * Shares.STATEMENT_BYTES;
+        return OVERHEAD_BYTES + packed.length + rivals.size() * Senders.STATEMENT_BYTES;
     }
 
     private void index(Signed<?> signed) {

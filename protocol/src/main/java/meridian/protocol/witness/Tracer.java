@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds two histories. A member that signs a false result and never the true one has no two statements that conflict
 /// by themselves. But its next true COMMIT vouches for the whole history, and the host can show the path through it.
-record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Host host) {
+record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Errands errands, Host host) {
     /// Asks the host about one stray of each seat. A stray stays in turn until the host has answered for it.
     void traceNext() {
         for (Dossier dossier : dossiers.all()) {
@@ -19,16 +19,23 @@ record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Host
             Signed<?> stray = dossier.nextToTrace(vouching.height());
             Signed<?> later = stray == null ? null : genuineCopyOf(latest);
             if (stray == null || later == null) continue;
-            var earlier = (Commit) stray.statement();
-            host.trace(
-                    earlier.height(),
-                    vouching.height(),
-                    divergence -> loop.post(() -> {
-                        dossier.untraced.remove(stray);
-                        if (divergence.separates(earlier, vouching))
-                            charges.press(new Misbehaviour(stray, later, divergence));
-                    }));
+            errands.add(dossier, stray, done -> trace(dossier, stray, later, done));
         }
+    }
+
+    private void trace(Dossier dossier, Signed<?> stray, Signed<?> later, Runnable done) {
+        var earlier = (Commit) stray.statement();
+        var vouching = (Commit) later.statement();
+        host.trace(earlier.height(), vouching.height(), divergence -> {
+            if (divergence != null) {
+                loop.post(() -> {
+                    dossier.untraced.remove(stray);
+                    if (divergence.separates(earlier, vouching))
+                        charges.press(new Misbehaviour(stray, later, divergence));
+                });
+            }
+            done.run();
+        });
     }
 
     /// It was a stray only because the host lagged.

@@ -1,6 +1,7 @@
 package meridian.protocol.witness;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /// The slots of the recent past. A slot is open while statements wait in it, and each peer has a share of that room.
 final class Window {
-
     private final WitnessSettings settings;
     private final SequencedMap<Place, Slot> slots = new LinkedHashMap<>();
     private final Map<Place, Slot> open = new LinkedHashMap<>();
-    private final Shares shares;
+    private final Senders senders;
+    private final Map<Peer, Long> waitingBytes = new HashMap<>();
+    private long allWaitingBytes;
     private long bytes;
 
-    Window(WitnessSettings settings, Shares shares) {
-        this.shares = shares;
+    Window(WitnessSettings settings, Senders senders) {
+        this.senders = senders;
         this.settings = settings;
     }
 
@@ -40,15 +42,22 @@ final class Window {
 
     /// Charges the peer for a statement that is to wait, and returns whether it had room.
     boolean hasRoom(Signed<?> signed, Peer from) {
-        return shares.take(from, Shares.bytesOf(signed));
+        return take(signed, from) <= senders.shareOf(from, allWaitingBytes);
+    }
+
+    private long take(Signed<?> signed, Peer from) {
+        long size = Senders.bytesOf(signed);
+        allWaitingBytes += size;
+        return waitingBytes.merge(from.principal(), size, Long::sum);
     }
 
     /// Gives the peers back the room of what no longer waits.
     void recount() {
-        shares.clear();
+        waitingBytes.clear();
+        allWaitingBytes = 0;
         for (Slot slot : open.values()) {
             for (Slot.Waiting entry : slot.waiting) {
-                if (entry.from() != null) shares.take(entry.from(), Shares.bytesOf(entry.signed()));
+                if (entry.from() != null) take(entry.signed(), entry.from());
             }
         }
     }

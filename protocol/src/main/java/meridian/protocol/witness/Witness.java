@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import meridian.protocol.committee.Peer;
-import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.EvidenceMessage.Acknowledge;
 import meridian.protocol.message.EvidenceMessage.Dispute;
+import meridian.protocol.message.EvidenceMessage.Forked;
 import meridian.protocol.message.EvidenceMessage.Marks;
 import meridian.protocol.message.EvidenceMessage.Report;
 import meridian.protocol.message.EvidenceMessage.ResultDigest;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /// a stray compares it with what it keeps and passes it on in turn, so no relay can hide one.
 ///
 /// That assumes that all hosts believe the same results. To expose a fork, witnesses also report digests of their
-/// results, and answer one that differs with the COMMITs that they hold.
+/// results, and answer one that differs with the COMMITs that they hold. The two branches may be in different epochs by
+/// then, so they report the end of each epoch that had more than f cheats as well.
 ///
 /// Every public method may be called from any thread.
 public final class Witness implements Receiver {
@@ -43,7 +46,9 @@ public final class Witness implements Receiver {
     private final Network network;
     private final WitnessSettings settings;
     private final Frontier frontier = new Frontier();
+    private final Senders senders;
     private final Inbox inbox;
+    private final Errands errands;
     private final Window window;
     private final Dossiers dossiers;
     private final Charges charges;
@@ -55,30 +60,29 @@ public final class Witness implements Receiver {
     private final List<Commit> unreported = new ArrayList<>();
     private final Set<Peer> disputedLately = new HashSet<>();
     private boolean mustReportNow;
-    private volatile List<Peer.Node> members;
 
     /// It reports to the committee until `follow` names others.
     ///
     /// @param session differs in each life of the process
-    /// @param stored what the host was given through [Host#proved] before. [Host#halted] is called from here if
-    ///     they halt it, so that the host knows before it does anything else
+    /// @param stored if that halts it, [Host#halted] is called from here, before the host does anything else
     public Witness(
             Loop loop,
             Network network,
             WitnessSettings settings,
             long session,
             EpochChain epochs,
-            List<Charge> stored,
+            CaseFile stored,
             Host host) {
         this.loop = loop;
         this.network = network;
         this.settings = settings;
-        members = members(epochs);
-        inbox = new Inbox(loop, settings.gather(), this::isMember, this::reportIfUrgent);
-        window = new Window(settings, new Shares(this::isMember));
+        senders = new Senders(loop, members(epochs));
+        inbox = new Inbox(loop, settings, senders, this::reportIfUrgent);
+        window = new Window(settings, senders);
         dossiers = new Dossiers(settings.straysPerSecond());
+        errands = new Errands(loop, host);
         gossip = new Gossip(network, session, settings.reportsEveryResult());
-        charges = new Charges(epochs, host, proof -> {
+        charges = new Charges(epochs, host, senders, proof -> {
             gossip.proofs.add(proof, loop.nanoTime());
             mustReportNow = true;
         });
@@ -88,11 +92,12 @@ public final class Witness implements Receiver {
                 window,
                 dossiers,
                 charges,
-                host,
+                senders,
+                new ForkFinder(dossiers, charges, senders, errands, host),
                 stray -> gossip.strays.add(stray, loop.nanoTime()));
-        intake = new Intake(frontier, window, dossiers, charges, host, this::hasten, loop.nanoTime());
-        tracer = new Tracer(loop, window, dossiers, charges, host);
-        gossip.address(members);
+        intake = new Intake(frontier, window, dossiers, charges, errands, this::hasten, loop.nanoTime());
+        tracer = new Tracer(loop, window, dossiers, charges, errands, host);
+        gossip.address(members(epochs));
         charges.restore(stored);
     }
 
@@ -110,7 +115,7 @@ public final class Witness implements Receiver {
         inbox.add(() -> {
             boolean news = epochs.epoch() > charges.epochs().epoch();
             charges.follow(epochs);
-            members = members(charges.epochs());
+            senders.follow(members(charges.epochs()));
             // A handover is no message's statement, and may be the only place where a liar has signed the true end.
             Handover newest = news ? epochs.endOf(epochs.epoch() - 1) : null;
             if (newest != null) file(newest.certificate().signed(), null);
@@ -144,33 +149,29 @@ public final class Witness implements Receiver {
         });
     }
 
+    /// The host has checked both certificates. Call it on the witness's loop: [Host#halted] is called from here.
+    public void found(LedgerFork fork) {
+        charges.expose(fork);
+    }
+
     @Override
     public void receive(Peer from, Message message) {
+        var _ = admit(from, message);
+    }
+
+    /// Takes a message, and says whether the host may act on it. It may not if a member has filled its share, since the
+    /// member could otherwise have a vote counted that no witness saw.
+    public boolean admit(Peer from, Message message) {
         List<Signed<?>> statements = message.statements();
-        if (message instanceof EvidenceMessage) {
-            inbox.offer(
-                    from,
-                    Math.max(sizeOf(statements), Math.max(Shares.STATEMENT_BYTES, 2L * message.encoded().length)),
-                    () -> {
-                        file(statements, from);
-                        if (message instanceof Report report) read(from, report);
-                        if (message instanceof Acknowledge(Marks upTo))
-                            gossip.acknowledged(from, upTo, loop.nanoTime());
-                    });
-        } else if (!statements.isEmpty()) {
-            // The message itself may be megabytes of blocks, so the task must not hold on to it.
-            inbox.offer(from, sizeOf(statements), () -> file(statements, from));
-        }
-    }
-
-    private static long sizeOf(List<Signed<?>> statements) {
         long bytes = 0;
-        for (Signed<?> signed : statements) bytes += Shares.bytesOf(signed);
-        return bytes;
-    }
-
-    private boolean isMember(Peer peer) {
-        return peer instanceof Peer.Node node && members.contains(node);
+        for (Signed<?> signed : statements) bytes += Senders.bytesOf(signed);
+        if (message instanceof EvidenceMessage evidence) {
+            return inbox.offer(from, Math.max(bytes, 2L * message.encoded().length), () -> read(from, evidence));
+        }
+        // The message itself may be megabytes of blocks, so the task must not hold on to it.
+        return statements.isEmpty()
+                || inbox.offer(from, bytes, () -> file(statements, from))
+                || !senders.isMember(from);
     }
 
     @Override
@@ -185,11 +186,21 @@ public final class Witness implements Receiver {
 
     private void file(List<? extends Signed<?>> statements, @Nullable Peer from) {
         long nowNanos = loop.nanoTime();
-        for (Signed<?> signed : statements) intake.file(signed, from, nowNanos);
+        for (Signed<?> signed : statements) senders.charging(from, () -> intake.file(signed, from, nowNanos));
+    }
+
+    private void read(Peer from, EvidenceMessage message) {
+        file(message.statements(), from);
+        switch (message) {
+            case Report report -> senders.charging(from, () -> acknowledge(from, report));
+            case Acknowledge(Marks upTo) -> gossip.acknowledged(from, upTo, loop.nanoTime());
+            case Forked(LedgerFork fork) -> senders.charging(from, () -> charges.hear(fork));
+            case Dispute _ -> {}
+        }
     }
 
     /// A proof that does not hold here is not acknowledged: it may be of an epoch that the host has yet to reach.
-    private void read(Peer from, Report report) {
+    private void acknowledge(Peer from, Report report) {
         boolean proofsHold = report.proofs().stream().allMatch(charges::press);
         report.results().forEach(result -> compare(from, result));
         Marks upTo = report.upTo();
@@ -198,16 +209,31 @@ public final class Witness implements Receiver {
     }
 
     private void compare(Peer from, ResultDigest theirs) {
+        Handover end = charges.epochs().endOf(theirs.epoch());
+        if (end != null && end.last().height() == theirs.height()) {
+            if (!ResultDigest.of(end.last()).equals(theirs))
+                dispute(from, () -> List.copyOf(end.certificate().signed()));
+            return;
+        }
         var place = new Place(theirs.epoch(), theirs.height());
         Slot slot = window.find(place);
-        if (slot == null) {
-            if (from instanceof Peer.Node) intake.recall(place, loop.nanoTime());
-        } else if (slot.result != null && !ResultDigest.of(slot.result).equals(theirs) && disputedLately.add(from)) {
-            List<Signed<?>> commits = slot.commits().stream()
-                    .limit(EvidenceMessage.MAX_STATEMENTS)
-                    .toList();
-            network.send(from, new Dispute(commits));
+        if (from instanceof Peer.Node && intake.isForgotten(place)) errands.recall(from, place.height());
+        if (slot != null && slot.result != null && !ResultDigest.of(slot.result).equals(theirs)) {
+            dispute(
+                    from,
+                    () -> slot.commits().stream()
+                            .filter(commit -> slot.agrees(commit.statement()))
+                            .limit(EvidenceMessage.MAX_STATEMENTS)
+                            .toList());
         }
+    }
+
+    /// Forgeries are left out, or the peer would hold them against this witness.
+    private void dispute(Peer with, Supplier<List<Signed<?>>> commits) {
+        if (!disputedLately.add(with.principal())) return;
+        network.send(
+                with,
+                new Dispute(commits.get().stream().filter(charges::isGenuine).toList()));
     }
 
     private void hasten(Signed<?> proposal) {
@@ -224,6 +250,7 @@ public final class Witness implements Receiver {
         long nowNanos = loop.nanoTime();
         examiner.judgeDue(nowNanos);
         tracer.traceNext();
+        errands.runNext();
         window.expire(nowNanos);
         dossiers.expire();
         gossip.strays.dropBefore(nowNanos - settings.retention().toNanos());
@@ -233,9 +260,14 @@ public final class Witness implements Receiver {
     private void reportResults() {
         Commit latest = frontier.latest();
         if (!settings.reportsEveryResult() && latest != null) unreported.add(latest);
+        charges.doubtfulEnds().limit(Gossip.MAX_DOUBTFUL_ENDS).forEach(unreported::add);
         unreported.forEach(result -> gossip.results.add(ResultDigest.of(result), loop.nanoTime()));
         unreported.clear();
         disputedLately.clear();
+        LedgerFork fork = charges.standingFork();
+        if (fork == null) return;
+        charges.accuseSigners(fork);
+        gossip.show(fork);
     }
 
     private static List<Peer.Node> members(EpochChain epochs) {

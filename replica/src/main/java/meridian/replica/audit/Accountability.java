@@ -13,6 +13,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.Message;
@@ -26,6 +27,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.witness.CaseFile;
 import meridian.protocol.witness.Host;
 import meridian.protocol.witness.Witness;
 import meridian.protocol.witness.WitnessSettings;
@@ -55,6 +57,9 @@ public final class Accountability implements Part {
 
         /// Runs the reader on the block log's loop. The function that it is given returns null for a height not held.
         void withStored(Consumer<LongFunction<@Nullable StoredBlock>> reader);
+
+        /// The same for results alone, which cost far less to read.
+        void withResults(Consumer<LongFunction<Optional<BlockResults>>> reader);
     }
 
     private final String self;
@@ -88,7 +93,13 @@ public final class Accountability implements Part {
         alarms = new Alarms(files);
         lane = new AuditLane(platform.loop("audit")::post, epochs.domain(), this::faultAt);
         witness = new Witness(
-                loop, platform.network(), settings, platform.random().nextLong(), epochs, charges, new Findings());
+                loop,
+                platform.network(),
+                settings,
+                platform.random().nextLong(),
+                epochs,
+                new CaseFile(charges, files.forks()),
+                new Findings());
     }
 
     @Override
@@ -99,9 +110,13 @@ public final class Accountability implements Part {
         loop.every(OFFER_PERIOD, () -> charges.forEach(this::prosecute));
     }
 
+    /// The witness hears of messages through [#admit], before any part does.
     @Override
-    public void receive(Peer from, Message message) {
-        witness.receive(from, message);
+    public void receive(Peer from, Message message) {}
+
+    /// Shows the witness a message, and says whether the rest of the replica may act on it.
+    public boolean admit(Peer from, Message message) {
+        return witness.admit(from, message);
     }
 
     @Override
@@ -192,10 +207,15 @@ public final class Accountability implements Part {
         }
 
         @Override
+        public void forked(LedgerFork fork) {
+            files.store(fork);
+        }
+
+        @Override
         public void halted(@Nullable String reason) {
             halt = reason;
             around.halt(reason);
-            if (reason == null) LOG.log(Level.INFO, "a restart ceremony has ended the halt");
+            if (reason == null) LOG.log(Level.INFO, "the halt has ended, since that committee has been replaced");
             else LOG.log(Level.ERROR, "halting: " + reason);
         }
 
@@ -207,24 +227,25 @@ public final class Accountability implements Part {
         }
 
         @Override
-        public void recall(long height) {
+        public void recall(long height, Runnable done) {
             around.withStored(stored -> {
                 StoredBlock block = stored.apply(height);
                 if (block != null) witness.recalled(block.commit(), block.certificate());
+                done.run();
             });
         }
 
         @Override
-        public void trace(long height, long laterHeight, Consumer<Misbehaviour.Divergence> answer) {
-            around.withStored(stored -> {
-                LongFunction<BlockResults> results = at ->
-                        Optional.ofNullable(stored.apply(at)).orElseThrow().results();
+        public void trace(long height, long laterHeight, Consumer<Misbehaviour.@Nullable Divergence> answer) {
+            around.withResults(stored -> {
+                LongFunction<BlockResults> results = at -> stored.apply(at).orElseThrow();
                 try {
                     answer.accept(new Misbehaviour.Divergence(
                             History.leaf(results.apply(height).commit()),
                             HistoryProof.build(height, laterHeight, results).path()));
                 } catch (NoSuchElementException notHeld) {
                     LOG.log(Level.DEBUG, "cannot trace height " + height + " yet");
+                    answer.accept(null);
                 }
             });
         }

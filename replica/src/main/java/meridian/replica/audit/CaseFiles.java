@@ -8,6 +8,7 @@ import java.util.function.Function;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -15,12 +16,13 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import meridian.replica.port.Disk;
 
-/// Proofs and alarms on disk, one small checksummed file each, so that damage to one costs only that one. Other nodes
-/// send their proofs again whenever this one connects.
+/// Proofs, forks and alarms on disk, one small checksummed file each, so that damage to one costs only that one. Other
+/// nodes send their proofs again whenever this one connects.
 public final class CaseFiles {
     private static final System.Logger LOG = System.getLogger(CaseFiles.class.getName());
     private static final String FOLDER = "evidence";
     private static final String PROOF = ".proof";
+    private static final String FORK = ".fork";
     private static final String ALARM = ".alarm";
     private static final String SETTLED = ".settled";
     private static final String PARTIAL = "partial";
@@ -37,12 +39,20 @@ public final class CaseFiles {
         return loadAll(PROOF, Charge::read);
     }
 
+    List<LedgerFork> forks() {
+        return loadAll(FORK, LedgerFork::read);
+    }
+
     List<Alarm> alarms() {
         return loadAll(ALARM, Alarm::read);
     }
 
     void store(Charge charge) {
         store(charge.proof().epoch() + "-" + charge.proof().seat() + PROOF, charge);
+    }
+
+    void store(LedgerFork fork) {
+        store(fork.epoch() + FORK, fork);
     }
 
     void store(Alarm alarm) {

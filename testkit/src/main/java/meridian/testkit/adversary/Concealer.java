@@ -3,6 +3,7 @@ package meridian.testkit.adversary;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.EvidenceMessage.Dispute;
+import meridian.protocol.message.EvidenceMessage.Forked;
 import meridian.protocol.message.EvidenceMessage.Report;
 import meridian.protocol.message.Message;
 
@@ -10,7 +11,10 @@ import meridian.protocol.message.Message;
 public final class Concealer implements Adversary {
     @Override
     public void outgoing(Peer to, Message message, Hands hands) {
-        if (!(message instanceof Report || message instanceof Dispute || message instanceof OfferAct)) {
+        if (!(message instanceof Report
+                || message instanceof Dispute
+                || message instanceof Forked
+                || message instanceof OfferAct)) {
             hands.send(to, message);
         }
     }

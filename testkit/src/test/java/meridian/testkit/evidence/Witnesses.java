@@ -3,6 +3,7 @@ package meridian.testkit.evidence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
@@ -18,6 +20,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.witness.CaseFile;
 import meridian.protocol.witness.Host;
 import meridian.protocol.witness.Witness;
 import meridian.protocol.witness.WitnessSettings;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Witnesses alone, with no ledger under them, on a network that takes 10 ms. A test hands them statements and results.
 final class Witnesses {
+    static final Duration READ_TIME = Duration.ofMillis(20);
+
     private static final Peer SOURCE = new Peer.Node("source");
 
     private final Scheduler scheduler = new Scheduler();
@@ -34,6 +39,9 @@ final class Witnesses {
 
     final class Party implements Host {
         final List<Charge> charges = new ArrayList<>();
+        final List<Long> recalls = new ArrayList<>();
+        final Map<Long, Certificate<Commit>> stored = new HashMap<>();
+        final List<Peer.Node> audience;
         final Peer peer;
         final Witness witness;
 
@@ -43,15 +51,25 @@ final class Witnesses {
         @Nullable
         Certificate<Commit> contradiction;
 
+        @Nullable
+        LedgerFork fork;
+
         boolean cutOff;
         long sentBytes;
 
-        private Party(Peer peer, List<Charge> stored, List<Peer.Node> audience) {
+        private Party(Peer peer, List<Charge> held, List<Peer.Node> audience) {
             this.peer = peer;
-            charges.addAll(stored);
+            this.audience = audience;
+            charges.addAll(held);
             var settings = peer instanceof Peer.Node ? WitnessSettings.node() : WitnessSettings.gateway();
             witness = new Witness(
-                    new OnScheduler(scheduler), this::send, settings, ++lives, Members.GENESIS, stored, this);
+                    new OnScheduler(scheduler),
+                    this::send,
+                    settings,
+                    ++lives,
+                    Members.GENESIS,
+                    new CaseFile(held, List.of()),
+                    this);
             witness.follow(Members.GENESIS, audience);
             witness.start();
         }
@@ -90,6 +108,21 @@ final class Witnesses {
         }
 
         @Override
+        public void forked(LedgerFork found) {
+            fork = found;
+        }
+
+        @Override
+        public void recall(long height, Runnable done) {
+            recalls.add(height);
+            Certificate<Commit> certificate = stored.get(height);
+            scheduler.after(READ_TIME, () -> {
+                if (certificate != null) witness.recalled(certificate.statement(), certificate);
+                done.run();
+            });
+        }
+
+        @Override
         public void halted(@Nullable String reason) {
             halt = reason;
         }
@@ -100,8 +133,8 @@ final class Witnesses {
         }
 
         @Override
-        public void trace(long height, long laterHeight, Consumer<Misbehaviour.Divergence> answer) {
-            if (peer instanceof Peer.Node) answer.accept(Members.pathOf(height, laterHeight));
+        public void trace(long height, long laterHeight, Consumer<Misbehaviour.@Nullable Divergence> answer) {
+            answer.accept(peer instanceof Peer.Node ? Members.pathOf(height, laterHeight) : null);
         }
     }
 
