@@ -46,6 +46,9 @@ public final class FeedCommand implements Subcommand {
             "reference",
             "day");
 
+    private static final long PAUSE_MILLIS = 100;
+    private static final long LONGEST_PAUSE_MILLIS = 1000;
+
     @Mixin
     ClusterOption dir = new ClusterOption();
 
@@ -58,7 +61,7 @@ public final class FeedCommand implements Subcommand {
     @Option(names = "--index", paramLabel = "I", description = "And at this index within it.")
     int index;
 
-    @Option(names = "--follow", description = "Keep printing as more arrive.")
+    @Option(names = "--follow", description = "Keep printing as more arrive, through any outage.")
     boolean follow;
 
     @Option(names = "--receipt", paramLabel = "FILE", description = "Only write the receipt of the entry at H and I.")
@@ -71,7 +74,7 @@ public final class FeedCommand implements Subcommand {
         try (var http = new ClusterHttp(cluster)) {
             var gateway = new BankGateway(cluster, http, bank);
             if (receiptFile == null) {
-                print(gateway);
+                print(gateway, http);
             } else {
                 OutputFiles.requireWritable(receiptFile);
                 Files.write(receiptFile, gateway.get("/v1/feed/" + height + "/" + index + "/receipt"));
@@ -81,11 +84,12 @@ public final class FeedCommand implements Subcommand {
     }
 
     /// Without `--follow`, it ends at the height that was certified when it began.
-    private void print(BankGateway gateway) throws InterruptedException {
+    private void print(BankGateway gateway, ClusterHttp http) throws InterruptedException {
         byte[] page = page(gateway, height);
         long last = follow ? Long.MAX_VALUE : number(page, "as_of");
         var out = new CsvOutput(Terminal.out(), COLUMNS.toArray(String[]::new));
         while (true) {
+            http.raiseFloor(number(page, "as_of"));
             long next = number(page, "next_height");
             var coming = new FutureTask<>(() -> page(gateway, next));
             if (next <= last) Thread.startVirtualThread(coming);
@@ -99,9 +103,19 @@ public final class FeedCommand implements Subcommand {
         }
     }
 
+    /// With `--follow`, it waits through any outage.
     private byte[] page(BankGateway gateway, long fromHeight) throws InterruptedException {
         int fromIndex = fromHeight == height ? index : 0;
-        return gateway.get("/v1/feed?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex);
+        String path = "/v1/feed?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex;
+        for (int failures = 0; ; failures++) {
+            try {
+                return gateway.get(path);
+            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
+                if (!follow) throw e;
+                if (failures == 0) Terminal.note(Causes.describe(e) + "; waiting at height " + fromHeight);
+                Thread.sleep(Math.min(PAUSE_MILLIS * (failures + 1L), LONGEST_PAUSE_MILLIS));
+            }
+        }
     }
 
     private static long number(byte[] page, String field) {

@@ -47,6 +47,8 @@ final class Sending {
     /// @param subject what it is about, for the output
     record Request(String bank, String subject, ObjectNode json) {}
 
+    private final String freshId = UUID.randomUUID().toString();
+
     @Mixin
     ClusterOption dir = new ClusterOption();
 
@@ -54,7 +56,7 @@ final class Sending {
             names = "--id",
             paramLabel = "UUID",
             description = "Repeating the command with the same id does nothing twice.")
-    String id = UUID.randomUUID().toString();
+    String id = freshId;
 
     @Option(names = "--receipt", paramLabel = "FILE", description = "Write the last operation's receipt, for 'verify'.")
     @Nullable
@@ -190,10 +192,13 @@ final class Sending {
         List<Answer> answers;
         try {
             answers = gateway.send(body, parcel.series.turnOf(parcel.number), Duration.ofSeconds(timeoutSeconds));
-        } catch (ClusterHttp.Unanswered | InterruptedException e) {
+        } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | InterruptedException e) {
             answers =
                     Collections.nCopies(parcel.requests.size(), Answer.uncertified(Status.PENDING, Causes.describe(e)));
         }
+        // An id that was given may be that of an earlier run.
+        if (!id.equals(freshId))
+            answers = answers.stream().map(Answer::besideOpenAttempt).toList();
         Optional<Answer> open =
                 answers.stream().filter(answer -> answer.status().isOpen()).findFirst();
         if (open.isPresent()) leftOpen = open.get();

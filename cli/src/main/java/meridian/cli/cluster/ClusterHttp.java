@@ -17,7 +17,10 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import meridian.cli.Causes;
@@ -30,9 +33,11 @@ import tools.jackson.databind.json.JsonMapper;
 /// Calls the HTTP servers of a cluster's nodes and gateways, each with its token.
 public final class ClusterHttp implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration BODY_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_ERROR_BYTES = 4096;
 
     private final HttpClient client;
+    private final AtomicLong floor = new AtomicLong();
 
     public ClusterHttp(Cluster cluster) throws IOException {
         var builder = HttpClient.newBuilder()
@@ -57,10 +62,21 @@ public final class ClusterHttp implements AutoCloseable {
     /// @throws Unanswered if there was none
     /// @throws CommandFailure with the server's reason, if it answered with an error
     public byte[] exchange(Entry target, HttpRequest.Builder request) throws InterruptedException {
-        try (InputStream body = open(target, request).body()) {
-            return body.readAllBytes();
-        } catch (IOException e) {
-            throw new Unanswered(target, e);
+        // A request's own timeout ends with the headers, and a host can lose power in the middle of a body.
+        HttpRequest built = request.build();
+        var coming = client.sendAsync(built, BodyHandlers.ofByteArray());
+        try {
+            long patience = built.timeout().orElseThrow().plus(BODY_TIMEOUT).toMillis();
+            HttpResponse<byte[]> answer = coming.get(patience, TimeUnit.MILLISECONDS);
+            if (answer.statusCode() == 200) return answer.body();
+            throw failure(target, answer.statusCode(), answer.body());
+        } catch (TimeoutException e) {
+            throw new Unanswered(target, new HttpTimeoutException("the answer did not end"));
+        } catch (ExecutionException e) {
+            throw new Unanswered(
+                    target, e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause()));
+        } finally {
+            coming.cancel(true);
         }
     }
 
@@ -70,8 +86,7 @@ public final class ClusterHttp implements AutoCloseable {
             HttpResponse<InputStream> answer = client.send(request.build(), BodyHandlers.ofInputStream());
             if (answer.statusCode() == 200) return answer;
             try (InputStream body = answer.body()) {
-                String cause = target + " answered " + answer.statusCode() + reasonIn(body);
-                throw answer.statusCode() == 503 ? new NotNow(cause) : new CommandFailure(cause);
+                throw failure(target, answer.statusCode(), body.readNBytes(MAX_ERROR_BYTES));
             }
         } catch (IOException e) {
             throw new Unanswered(target, e);
@@ -86,9 +101,23 @@ public final class ClusterHttp implements AutoCloseable {
                 .exceptionally(_ -> Optional.empty());
     }
 
-    private static String reasonIn(InputStream body) throws IOException {
+    /// The highest certified height that this command has seen, at any bank and any gateway.
+    public long floor() {
+        return floor.get();
+    }
+
+    public void raiseFloor(long height) {
+        floor.accumulateAndGet(height, Math::max);
+    }
+
+    private static CommandFailure failure(Entry target, int status, byte[] body) {
+        String cause = target + " answered " + status + reasonIn(body);
+        return status == 408 || status == 429 || status >= 500 ? new NotNow(cause) : new CommandFailure(cause);
+    }
+
+    private static String reasonIn(byte[] body) {
         try {
-            JsonNode error = JsonMapper.shared().readTree(body.readNBytes(MAX_ERROR_BYTES));
+            JsonNode error = JsonMapper.shared().readTree(body);
             return ": " + error.path("message").asString(error.toString());
         } catch (JacksonException notJson) {
             return "";
@@ -120,7 +149,8 @@ public final class ClusterHttp implements AutoCloseable {
         client.shutdownNow();
     }
 
-    /// The process is starting or busy, and may serve the same request in a moment.
+    /// The process is starting, busy or failing, and may serve the same request in a moment. A request that changes
+    /// something may still have had its effect.
     public static final class NotNow extends CommandFailure {
         NotNow(String cause) {
             super(cause);

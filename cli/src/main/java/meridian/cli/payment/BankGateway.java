@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.BankTokens;
@@ -27,7 +29,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// One bank's gateway, through its HTTP API.
+/// One bank's gateways, through their HTTP API.
 public final class BankGateway {
     /// The gateway's limit is a little higher. This many fill a batch.
     public static final int MAX_PER_REQUEST = Limits.BATCH_OPERATIONS;
@@ -38,12 +40,14 @@ public final class BankGateway {
 
     private final Cluster cluster;
     private final ClusterHttp http;
-    private final Entry gateway;
+    private final List<Entry> gateways;
+    private volatile int current;
 
     public BankGateway(Cluster cluster, ClusterHttp http, String bank) {
         this.cluster = cluster;
         this.http = http;
-        this.gateway = cluster.gatewayOf(bank).orElseThrow(() -> new CommandFailure("unknown bank " + bank));
+        this.gateways = cluster.gatewaysOf(bank);
+        if (gateways.isEmpty()) throw new CommandFailure("unknown bank " + bank);
     }
 
     /// A request's body, which can be made while an earlier request is being answered.
@@ -71,7 +75,8 @@ public final class BankGateway {
 
     /// Returns an answer for each element, once all are certified or `wait` has passed.
     ///
-    /// @throws ClusterHttp.Unanswered if the gateway is down, in which case they may still apply
+    /// @throws ClusterHttp.Unanswered if the gateways are down, in which case the elements may still apply
+    /// @throws ClusterHttp.NotNow likewise, if they cannot serve
     public List<Answer> send(Body body, @Nullable Turn turn, Duration wait) throws InterruptedException {
         return send(body, turn, wait, _ -> {});
     }
@@ -81,17 +86,24 @@ public final class BankGateway {
             throws InterruptedException {
         String query = "?timeout_ms=" + wait.toMillis();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
-        HttpRequest.Builder request = ClusterHttp.request(
-                        BankTokens.forScope(cluster, gateway, body.scope), body.path + query, wait.plus(SLACK))
-                .POST(BodyPublishers.ofByteArray(body.json));
+        String path = body.path + query;
+        var attempts = new AtomicInteger();
+        byte[] response = exchange(gateway -> {
+            attempts.incrementAndGet();
+            return ClusterHttp.request(BankTokens.forScope(cluster, gateway, body.scope), path, wait.plus(SLACK))
+                    .POST(BodyPublishers.ofByteArray(body.json));
+        });
         var answers = new ArrayList<Answer>(body.count);
-        byte[] response = http.exchange(gateway, request);
         try (JsonParser json = JSON.createParser(response)) {
             OutcomeJson.read(json, answers::add);
         }
         if (answers.size() != body.count) {
-            throw new CommandFailure(gateway + " answered " + answers.size() + " of " + body.count + " transfers");
+            throw new CommandFailure("the gateway answered " + answers.size() + " of " + body.count + " transfers");
         }
+        http.raiseFloor(answers.stream().mapToLong(Answer::height).max().orElse(0));
+        if (attempts.get() > 1) answers.replaceAll(Answer::besideOpenAttempt);
+        // A gateway that could settle nothing is not worth staying with.
+        if (answers.stream().allMatch(answer -> answer.status().isOpen())) current = (current + 1) % gateways.size();
         outcomes.accept(response);
         return answers;
     }
@@ -103,12 +115,36 @@ public final class BankGateway {
 
     /// The `account`, `balance` and `height`, and with `withProof` the file that `verify` checks, as `proof`.
     public JsonNode balance(String account, long minHeight, boolean withProof) throws InterruptedException {
-        return JSON.readTree(
-                get("/v1/accounts/" + account + "?min_height=" + minHeight + (withProof ? "&proof=true" : "")));
+        http.raiseFloor(minHeight);
+        JsonNode answer = JSON.readTree(get("/v1/accounts/" + account + (withProof ? "?proof=true" : "")));
+        http.raiseFloor(answer.path("height").asLong(0));
+        return answer;
     }
 
-    /// The body of any read.
+    /// The body of any read of the ledger, which holds at the command's [floor][ClusterHttp#floor] or later. A command
+    /// that has seen no height yet leaves it to the gateway to confirm the newest.
     public byte[] get(String path) throws InterruptedException {
-        return http.exchange(gateway, ClusterHttp.request(gateway, path, SLACK));
+        long floor = http.floor();
+        String atFloor = floor == 0 ? path : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor;
+        return exchange(gateway -> ClusterHttp.request(gateway, atFloor, SLACK));
+    }
+
+    /// Stays with one gateway, and makes the same call at the next if that one cannot serve it. If none can, it throws
+    /// the first one's failure.
+    private byte[] exchange(Function<Entry, HttpRequest.Builder> request) throws InterruptedException {
+        var failures = new ArrayList<RuntimeException>();
+        int first = current;
+        for (int step = 0; step < gateways.size(); step++) {
+            int position = (first + step) % gateways.size();
+            Entry gateway = gateways.get(position);
+            try {
+                byte[] response = http.exchange(gateway, request.apply(gateway));
+                current = position;
+                return response;
+            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
+                failures.add(e);
+            }
+        }
+        throw failures.getFirst();
     }
 }

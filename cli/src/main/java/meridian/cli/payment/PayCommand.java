@@ -29,6 +29,8 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "pay", description = "Make one transfer. Exits with 0 only if it was applied.")
 public final class PayCommand implements Subcommand {
+    private final String freshId = UUID.randomUUID().toString();
+
     @Mixin
     ClusterOption dir = new ClusterOption();
 
@@ -42,7 +44,7 @@ public final class PayCommand implements Subcommand {
     String amount = "";
 
     @Option(names = "--id", paramLabel = "UUID", description = "Paying again with the same id pays nothing twice.")
-    String id = UUID.randomUUID().toString();
+    String id = freshId;
 
     @Option(
             names = "--deadline",
@@ -87,9 +89,11 @@ public final class PayCommand implements Subcommand {
 
     private Answer send(BankGateway gateway, Order order) throws InterruptedException {
         try {
-            return gateway.send(List.of(order), Duration.ofSeconds(timeoutSeconds))
+            Answer answer = gateway.send(List.of(order), Duration.ofSeconds(timeoutSeconds))
                     .getFirst();
-        } catch (ClusterHttp.Unanswered e) {
+            // An id that was given may be that of an earlier run.
+            return id.equals(freshId) ? answer : answer.besideOpenAttempt();
+        } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
             return Answer.uncertified(Status.PENDING, Causes.describe(e));
         }
     }

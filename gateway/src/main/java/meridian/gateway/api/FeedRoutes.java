@@ -41,19 +41,22 @@ final class FeedRoutes {
     private static CompletionStage<Response> receipt(Call call) {
         long height = call.pathNumber("height", 1, Long.MAX_VALUE);
         int index = (int) call.pathNumber("index", 0, Integer.MAX_VALUE);
-        long minHeight = Math.max(height, call.minHeight());
+        long minHeight = call.minHeight();
         Duration timeout = call.readTimeout();
         var gateway = call.gateway();
+        // The entry's height is no floor of the caller's, so it must not stand in for the confirmation of one.
+        var floor = gateway.certifiedHeight(minHeight, timeout).thenApply(seen -> Math.max(seen, height));
         return gateway.receiptAt(height, index, timeout)
                 .handle((receipt, _) -> receipt)
                 .thenCompose(receipt -> {
                     if (receipt != null && isParty(gateway.bank(), receipt)) {
                         return call.answer(
-                                gateway.certifiedHeight(minHeight, timeout),
+                                floor.thenCompose(least -> gateway.certifiedHeight(least, timeout)),
                                 asOf -> Response.json(200, call.toJson(receipt).put("as_of", asOf)));
                     }
                     return call.answer(
-                            gateway.feed(height, index, minHeight, timeout), feed -> absent(feed, height, index));
+                            floor.thenCompose(least -> gateway.feed(height, index, least, timeout)),
+                            feed -> absent(feed, height, index));
                 });
     }
 

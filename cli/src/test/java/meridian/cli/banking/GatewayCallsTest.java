@@ -1,0 +1,132 @@
+package meridian.cli.banking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import meridian.cli.CommandFailure;
+import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile;
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.payment.BankGateway;
+import meridian.client.Status;
+import meridian.protocol.json.Json;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/// What the commands make of a gateway's answers. B01 has a writer and a spare, and B02 a writer.
+class GatewayCallsTest {
+    private static final String REFUSED = "200 [{'status': 'refused', 'reason': 'no_quorum'}]";
+    private static final String HANG_UP = "";
+
+    private final Queue<String> answers = new ConcurrentLinkedQueue<>();
+    private final Queue<String> asked = new ConcurrentLinkedQueue<>();
+    private HttpServer server;
+    private Cluster cluster;
+    private ClusterHttp http;
+
+    @BeforeEach
+    void start(@TempDir Path dir) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                asked.add(exchange.getRequestURI().toString());
+                String answer = Objects.requireNonNullElse(answers.poll(), "401 {}");
+                if (answer.equals(HANG_UP)) return;
+                byte[] body = answer.substring(4).replace('\'', '"').getBytes(UTF_8);
+                exchange.sendResponseHeaders(Integer.parseInt(answer.substring(0, 3)), body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        server.start();
+        var writers = List.of(gateway("gateway-1", "B01"), gateway("gateway-2", "B02"));
+        cluster = new Cluster(
+                dir,
+                new ClusterFile(
+                        1,
+                        "genesis.json",
+                        1,
+                        1,
+                        false,
+                        null,
+                        null,
+                        List.of(),
+                        writers,
+                        List.of(gateway("gateway-3", "B01"))));
+        cluster.save();
+        http = new ClusterHttp(cluster);
+    }
+
+    @AfterEach
+    void stop() {
+        http.close();
+        server.stop(0);
+    }
+
+    @Test
+    void anOperationIsRefusedOnlyIfEveryAttemptWas() throws Exception {
+        assertEquals(Status.REFUSED, sendAsB01(REFUSED));
+        assertEquals(Status.PENDING, sendAsB01(HANG_UP, REFUSED));
+        assertEquals(Status.PENDING, sendAsB01("500 {}", REFUSED));
+    }
+
+    @Test
+    void aHeightSeenAtOneBanksSpareIsTheFloorAtAnotherBank() throws Exception {
+        assertEquals(Status.APPLIED, sendAsB01("503 {}", "200 [{'status': 'applied', 'height': 394}]"));
+        answers.add("200 {'height': 400}");
+        new BankGateway(cluster, http, "B02").balance("B02-1", 7, false);
+
+        assertEquals(
+                "/gateway-2/v1/accounts/B02-1?min_height=394",
+                List.copyOf(asked).getLast());
+        assertEquals(400, http.floor());
+    }
+
+    @Test
+    void aFollowerWaitsThroughAnOutageAndGoesOnWhereItWas() {
+        answers.addAll(
+                List.of("200 {'as_of': 9, 'next_height': 10, 'entries': []}", HANG_UP, HANG_UP, "503 {}", "429 {}"));
+        answers.add("200 {'as_of': 12, 'next_height': 13, 'entries': []}");
+        var command = CommandLine.populateCommand(
+                new FeedCommand(), "B02", "--follow", "--dir", cluster.dir().toString());
+
+        assertThrows(CommandFailure.class, command::call, "only the refused token at the end stops it");
+        assertEquals(
+                "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&min_height=12",
+                List.copyOf(asked).getLast());
+    }
+
+    private Status sendAsB01(String... scripted) throws InterruptedException {
+        answers.addAll(List.of(scripted));
+        var body = BankGateway.Body.ofOperations(List.of(Json.object().put("kind", "open")));
+        return new BankGateway(cluster, http, "B01")
+                .send(body, null, Duration.ofSeconds(30))
+                .getFirst()
+                .status();
+    }
+
+    private Entry gateway(String name, String bank) {
+        return new Entry(
+                name,
+                bank,
+                "here",
+                "data",
+                "pid",
+                "http://127.0.0.1:" + server.getAddress().getPort() + "/" + name,
+                "token");
+    }
+}
