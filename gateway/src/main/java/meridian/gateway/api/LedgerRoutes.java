@@ -12,12 +12,9 @@ final class LedgerRoutes {
     private LedgerRoutes() {}
 
     static void addTo(Api api) {
-        api.add(
-                "POST",
-                "/v1/operations",
-                List.of(Scope.PAY, Scope.TREASURY),
-                Call.ARRAY_PARAMETERS,
-                MixedOperations::submit);
+        for (String path : List.of("/v1/operations", "/v1/operations/array")) {
+            api.add("POST", path, List.of(Scope.PAY, Scope.TREASURY), Call.ARRAY_PARAMETERS, MixedOperations::submit);
+        }
         api.add("GET", "/v1/ledger", Call.READ_PARAMETERS, LedgerRoutes::facts);
     }
 

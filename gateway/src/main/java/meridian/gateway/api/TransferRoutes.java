@@ -19,12 +19,10 @@ final class TransferRoutes {
     private TransferRoutes() {}
 
     static void addTo(Api api) {
-        api.add(
-                "POST",
-                "/v1/transfers",
-                List.of(Scope.PAY),
-                Call.ARRAY_PARAMETERS,
-                Outcomes.submitting(OrderForm.TRANSFER));
+        // Both take both forms, but a client that is generated from the description needs one type for each path.
+        for (String path : List.of("/v1/transfers", "/v1/transfers/array")) {
+            api.add("POST", path, List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes.submitting(OrderForm.TRANSFER));
+        }
         api.add("GET", "/v1/transfers/{id}", Call.READ_PARAMETERS, TransferRoutes::lookUp);
         api.add("GET", "/v1/transfers/{id}/receipt", Call.READ_PARAMETERS, TransferRoutes::receipt);
         api.add(

@@ -3,18 +3,46 @@ info:
   title: Meridian gateway
   version: "1"
   description: |
-    A bank's way onto the ledger. A token acts for one bank. Every certified outcome and every read has been checked
-    against the signatures of 2f+1 committee members.
+    A bank's way onto the ledger. Every certified outcome and every read has been checked against the signatures of
+    2f+1 committee members. Answers may gain fields, so a client should ignore those that it does not know.
+
+    A token acts for one bank, within its scopes: `read` for every GET, `pay` for payments, `treasury` for funding and
+    closing a day, and `operate` for takeovers, reloads and snapshots.
+servers:
+  - url: /
 security:
   - token: []
 paths:
   /v1/transfers:
     post:
-      operationId: submitTransfers
+      operationId: submitTransfer
       summary: Pay, exactly once for each id
       description: |
-        An array is applied in order, may repeat an id, and gets HTTP 200 with an outcome for each element. One transfer
-        gets the HTTP status of its outcome. When no answer arrives, send the same request again.
+        Send the same request again until it is `applied`, `declined` or `cancelled`. This path also takes an array,
+        and then answers as `/v1/transfers/array` does.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/After"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Transfer" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Certified" }
+        "202": { $ref: "#/components/responses/Pending" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "403": { $ref: "#/components/responses/Invalid" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/transfers/array:
+    post:
+      operationId: submitTransfers
+      summary: Pay several, in order and exactly once for each id
+      description: |
+        The array may repeat an id. Send what is `pending` or `refused` again.
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Receipts"
@@ -25,20 +53,12 @@ paths:
         description: At most 8 MiB.
         content:
           application/json:
-            schema:
-              oneOf:
-                - $ref: "#/components/schemas/Transfer"
-                - { type: array, maxItems: 20000, items: { $ref: "#/components/schemas/Transfer" } }
+            schema: { type: array, maxItems: 20000, items: { $ref: "#/components/schemas/Transfer" } }
       responses:
         "200": { $ref: "#/components/responses/Outcomes" }
-        "202": { $ref: "#/components/responses/Pending" }
         "400": { $ref: "#/components/responses/Invalid" }
-        "401": { $ref: "#/components/responses/Error" }
-        "403": { $ref: "#/components/responses/Invalid" }
-        "409": { $ref: "#/components/responses/Conflict" }
         "413": { $ref: "#/components/responses/Invalid" }
-        "429": { $ref: "#/components/responses/Refused" }
-        "503": { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/transfers/{id}:
     get:
       operationId: getTransfer
@@ -98,11 +118,11 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/operations:
     post:
-      operationId: submitOperations
+      operationId: submitOperation
       summary: Any kind of operation, exactly once for each id
       description: |
-        As `POST /v1/transfers`, and kinds may be mixed in an array. A bank has one space of ids, so the routes under
-        `/v1/transfers/{id}` serve every kind.
+        As `POST /v1/transfers`, arrays included. A bank has one space of ids, so the routes under `/v1/transfers/{id}`
+        serve every kind. Funding and `close_day` need the scope `treasury`, and the others `pay`.
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Receipts"
@@ -110,20 +130,37 @@ paths:
         - $ref: "#/components/parameters/After"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              oneOf:
-                - $ref: "#/components/schemas/Operation"
-                - { type: array, maxItems: 20000, items: { $ref: "#/components/schemas/Operation" } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/Operation" } } }
       responses:
-        "200": { $ref: "#/components/responses/Outcomes" }
+        "200": { $ref: "#/components/responses/Certified" }
         "202": { $ref: "#/components/responses/Pending" }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Refused" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/operations/array:
+    post:
+      operationId: submitOperations
+      summary: Several operations, in order and exactly once for each id
+      description: |
+        Kinds may be mixed.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/After"
+      requestBody:
+        required: true
+        description: At most 8 MiB.
+        content:
+          application/json:
+            schema: { type: array, maxItems: 20000, items: { $ref: "#/components/schemas/Operation" } }
+      responses:
+        "200": { $ref: "#/components/responses/Outcomes" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "413": { $ref: "#/components/responses/Invalid" }
         default: { $ref: "#/components/responses/Error" }
   /v1/feed:
     get:
@@ -176,7 +213,7 @@ paths:
         default. The headers Meridian-First-Height, Meridian-Last-Height and Meridian-As-Of give the heights.
       parameters:
         - $ref: "#/components/parameters/Day"
-        - { name: format, in: query, schema: { enum: [csv, camt.053], default: csv } }
+        - { name: format, in: query, schema: { type: string, enum: [csv, camt.053], default: csv } }
         - name: date
           in: query
           description: The booking date in a camt.053. By default, the date in UTC on which the day closed.
@@ -263,10 +300,7 @@ paths:
             application/json:
               schema:
                 type: array
-                items:
-                  allOf:
-                    - $ref: "#/components/schemas/Outcome"
-                    - { type: object, properties: { salt: { type: string } } }
+                items: { $ref: "#/components/schemas/Outcome" }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
         default: { $ref: "#/components/responses/Error" }
@@ -373,37 +407,29 @@ components:
       schema: { type: boolean, default: false }
   responses:
     Outcomes:
-      description: One certified outcome, or an outcome of any status for each element of an array.
-      content:
-        application/json:
-          schema:
-            oneOf:
-              - $ref: "#/components/schemas/Outcome"
-              - { type: array, items: { $ref: "#/components/schemas/Outcome" } }
+      description: An outcome of any status for each element, in order.
+      content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Outcome" } } } }
     Certified:
       description: "`applied`, `declined` or `cancelled`. It is final."
-      content: &outcome { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
     Pending:
       description: It may yet apply. Send it again with the same id, or cancel it.
-      content: *outcome
+      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
     Conflict:
       description: The id was used with other fields. Nothing changed.
-      content: *outcome
+      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
     Refused:
       description: This request was not acted on, and is safe to send again.
-      content: &either
-        application/json:
-          schema:
-            anyOf: [{ $ref: "#/components/schemas/Outcome" }, { $ref: "#/components/schemas/Error" }]
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
     Invalid:
-      description: Malformed, too large, or not this bank's account. Nothing changed.
-      content: *either
+      description: Malformed, too large, or not this token's to do. Nothing changed.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
     NotFound:
       description: Proven not to exist at the height `as_of`.
-      content: &error { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Error:
-      description: 400 malformed, 401 no known token, 403 another bank's account, 503 cannot be proven yet.
-      content: *error
+      description: 400 malformed, 401 no known token, 403 not this token's to do, 429 and 503 ask again.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Status:
       description: The gateway's state.
       content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
@@ -444,6 +470,7 @@ components:
         | `close_day` | `day` |
       properties:
         kind:
+          type: string
           enum: [transfer, cancel, open, freeze, unfreeze, close, hold, post_hold, void_hold, approve_issue,
                  approve_redeem, issue, redeem, close_day]
         id: { type: string, format: uuid }
@@ -459,6 +486,7 @@ components:
         day: { type: integer, format: int64 }
     Feed:
       type: object
+      additionalProperties: true
       required: [entries, next_height, as_of]
       properties:
         entries: { type: array, items: { $ref: "#/components/schemas/FeedEntry" } }
@@ -466,14 +494,15 @@ components:
         as_of: { type: integer, format: int64 }
     FeedEntry:
       type: object
+      additionalProperties: true
       required: [height, index, event]
       description: "`day_closed` has only `day` beside these. A transfer within the bank has two entries, the payer's first."
       properties:
         height: { type: integer, format: int64 }
         index: { type: integer }
-        event: { enum: [transfer, hold_placed, hold_posted, hold_voided, hold_expired, issue, redeem, day_closed] }
+        event: { type: string, enum: [transfer, hold_placed, hold_posted, hold_voided, hold_expired, issue, redeem, day_closed] }
         id: { type: string, format: uuid, description: "For anything about a hold, the id that placed it." }
-        side: { enum: [payer, payee] }
+        side: { type: string, enum: [payer, payee] }
         account: { $ref: "#/components/schemas/Account" }
         counterparty: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
@@ -482,27 +511,32 @@ components:
         expires_ms: { type: integer, format: int64 }
         reference: { type: string }
         day: { type: integer, format: int64 }
-    Flow:
+    PairPosition:
       type: object
+      additionalProperties: true
       properties:
+        counterparty: { type: string }
         paid: { type: string }
         received: { type: string }
         net: { type: string, description: Received less paid. }
     NetPositions:
-      allOf: [{ $ref: "#/components/schemas/Flow" }]
+      type: object
+      additionalProperties: true
       properties:
         bank: { type: string }
-        day: { type: integer }
-        first_height: { type: integer }
-        last_height: { type: integer }
+        day: { type: integer, format: int64 }
+        first_height: { type: integer, format: int64 }
+        last_height: { type: integer, format: int64 }
+        paid: { type: string }
+        received: { type: string }
+        net: { type: string, description: Received less paid. }
         issued: { type: string }
         redeemed: { type: string }
-        pairs:
-          type: array
-          items: { allOf: [{ $ref: "#/components/schemas/Flow" }], properties: { counterparty: { type: string } } }
-        as_of: { type: integer }
+        pairs: { type: array, items: { $ref: "#/components/schemas/PairPosition" } }
+        as_of: { type: integer, format: int64 }
     Ledger:
       type: object
+      additionalProperties: true
       required: [currency, supply, day, voted_day, time_ms, as_of]
       properties:
         currency: { type: string }
@@ -513,41 +547,46 @@ components:
         as_of: { type: integer, format: int64 }
     Outcome:
       type: object
+      additionalProperties: true
       required: [id, status, reason, height, index, replayed]
       properties:
         id: { type: [string, "null"] }
-        status: { enum: [applied, declined, cancelled, pending, refused, conflict, invalid] }
+        status: { type: string, enum: [applied, declined, cancelled, pending, refused, conflict, invalid] }
         reason: { type: [string, "null"], examples: [insufficient_funds] }
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }
         replayed: { type: boolean, description: This is the outcome of an earlier attempt with the same id. }
         message: { type: string, description: "For `invalid`, the reason in words." }
         as_of: { type: integer, format: int64, description: "For a GET, the certified height at which this holds." }
+        scope:
+          type: string
+          description: "`attempt`, on a refusal: it speaks for this attempt alone, and another with the id may still apply."
+        salt: { type: string, description: "For a pacs.008 transaction that is on the ledger with a seal." }
         receipt:
           description: Null if it could not be fetched in time. It can still be asked for by id.
-          oneOf: [{ $ref: "#/components/schemas/Proof" }, { type: "null" }]
+          type: [object, "null"]
     Balance:
       type: object
+      additionalProperties: true
       required: [account, balance, held, available, state, height]
       properties:
         account: { $ref: "#/components/schemas/Account" }
         balance: { $ref: "#/components/schemas/Amount" }
         held: { $ref: "#/components/schemas/Amount" }
         available: { $ref: "#/components/schemas/Amount" }
-        state: { enum: [open, frozen, closed] }
+        state: { type: string, enum: [open, frozen, closed] }
         height: { type: integer, format: int64 }
         proof: { $ref: "#/components/schemas/Proof" }
     Proof:
       type: object
-      description: A file for `meridian verify`.
-      required: [format]
-      properties:
-        format: { type: string }
+      description: A file for `meridian verify`. Its `format` says of which kind.
+      additionalProperties: true
     Status:
       type: object
+      additionalProperties: true
       properties:
         bank: { type: string }
-        state: { enum: [opening, writing, spare, superseded, halted, stopped] }
+        state: { type: string, enum: [opening, writing, spare, superseded, halted, stopped] }
         quorum: { type: boolean, description: Whether a new certificate arrived recently enough to accept writes. }
         epoch: { type: integer, format: int64 }
         height: { type: integer, format: int64 }
@@ -556,8 +595,23 @@ components:
         unreachable: { type: object, additionalProperties: { type: string }, description: The reason for each node. }
     Error:
       type: object
+      additionalProperties: true
       required: [error, message]
       properties:
         error: { type: string, description: A stable code. }
         message: { type: string }
         as_of: { type: integer, format: int64 }
+    Failure:
+      type: object
+      additionalProperties: true
+      description: An outcome that is not certified, an error, or both in one.
+      properties:
+        id: { type: [string, "null"] }
+        status: { type: string }
+        reason: { type: [string, "null"] }
+        scope: { type: string }
+        height: { type: [integer, "null"], format: int64 }
+        index: { type: [integer, "null"] }
+        replayed: { type: boolean }
+        error: { type: string }
+        message: { type: string }
