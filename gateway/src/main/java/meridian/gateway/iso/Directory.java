@@ -43,6 +43,11 @@ public final class Directory {
         return new Directory(rows, roster);
     }
 
+    /// With no file, it knows the banks' names and the BICs in the roster.
+    public static Directory of(Roster roster) {
+        return new Directory(new DirectoryRows(roster, _ -> {}), roster);
+    }
+
     Directory under(Roster newer) {
         return newer.banks().equals(roster.banks()) ? this : new Directory(rows, newer);
     }

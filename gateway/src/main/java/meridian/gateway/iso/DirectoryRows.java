@@ -40,7 +40,7 @@ final class DirectoryRows {
     private final Roster roster;
     private final Consumer<String> onUnknownBank;
 
-    private DirectoryRows(Roster roster, Consumer<String> onUnknownBank) {
+    DirectoryRows(Roster roster, Consumer<String> onUnknownBank) {
         this.roster = roster;
         this.onUnknownBank = onUnknownBank;
     }

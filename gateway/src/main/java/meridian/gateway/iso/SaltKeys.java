@@ -26,7 +26,7 @@ public final class SaltKeys {
                 .toList();
     }
 
-    Seal seal(Hash content) {
+    public Seal seal(Hash content) {
         return keys.getFirst().seal(content);
     }
 

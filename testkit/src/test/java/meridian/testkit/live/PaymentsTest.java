@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.MalformedException;
+import meridian.testkit.iso.IsoDocuments;
 import meridian.testkit.live.LiveCluster.Reply;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -158,6 +160,50 @@ class PaymentsTest {
                         .toList());
         assertEquals(first.out(), cluster.run("submit", file).out());
         assertEquals("200000.00", cluster.balance("B05-1"));
+    }
+
+    /// The group that fails lies across the place where a request would otherwise end.
+    @Test
+    void aFilesDeadlinesLinksAndControlTotalsAreHonoured(@TempDir Path dir) throws Exception {
+        var rows = new ArrayList<>(List.of("id,from,to,amount,reference,deadline_ms,linked"));
+        for (int i = 1; i < BankGateway.MAX_PER_REQUEST; i++) rows.add(UUID.randomUUID() + ",B06-1,B06-2,1,,1,");
+        rows.add(UUID.randomUUID() + ",B06-1,B06-2,1,,,true");
+        rows.add(UUID.randomUUID() + ",B06-1,B06-2,100000,,,false");
+        UUID paid = UUID.randomUUID();
+        rows.add(paid + ",B06-1,B06-2,2,beef,,");
+        Path file = Files.write(dir.resolve("terms.csv"), rows, StandardCharsets.UTF_16);
+
+        cluster.run("submit --count 8193", file).failedWith("has 8194 transfers");
+        cluster.run("submit --total 108194.01", file).failedWith("add up to 108194.00");
+        String out = cluster.run("submit --count 8194 --total 108194", file).succeeded();
+
+        assertTrue(out.contains("declined,deadline_passed") && out.contains("declined,linked_declined"));
+        assertEquals("99998.00", cluster.balance("B06-1"));
+        assertEquals("beef", cluster.get("B06", "/v1/transfers/" + paid + "/receipt").text("reference"));
+    }
+
+    @Test
+    void aPayeeCanCheckAMessageThatSubmitPaid(@TempDir Path dir) throws Exception {
+        UUID id = UUID.randomUUID();
+        String paid = IsoDocuments.transaction(id, "B06-3", "B07-3", "10");
+        String mended = IsoDocuments.transaction(UUID.randomUUID(), "B06-3", "B07-3", "10");
+        String forged = paid.replace("<Cdtr/>", "<Cdtr><Nm>Another</Nm></Cdtr>");
+        Path file = Files.writeString(
+                dir.resolve("sent.xml"), IsoDocuments.pacs008("M", paid, mended.replace("EUR", "USD"), mended, forged));
+        Path report = dir.resolve("report.xml");
+        cluster.run("submit", file, "--report", report).failedWith("1 invalid (wrong_currency)");
+        String statuses = Files.readString(report);
+        assertEquals(List.of("ACSC", "RJCT AM03", "RJCT DS02", "RJCT AM05"), IsoDocuments.statuses(statuses));
+        String salt = IsoDocuments.select(statuses, "pacs.002.001.10", "//AcctSvcrRef", ".").getFirst();
+        Path receipt = Files.write(
+                dir.resolve("receipt.json"), Json.toBytes(cluster.get("B06", "/v1/transfers/" + id + "/receipt").json()));
+        Path genesis = cluster.files().genesisFile();
+
+        Files.writeString(file, IsoDocuments.pacs008("forwarded", paid));
+        Launcher.run("verify-message", "--salt", salt, file, "--receipt", receipt, "--genesis", genesis).succeeded();
+        Files.writeString(file, IsoDocuments.pacs008("forwarded", forged));
+        Launcher.run("verify-message", "--salt", salt, file, "--receipt", receipt, "--genesis", genesis)
+                .failedWith("not the transaction that was paid");
     }
 
     private static String spent(int row) {

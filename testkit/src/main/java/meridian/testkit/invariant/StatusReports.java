@@ -1,0 +1,66 @@
+package meridian.testkit.invariant;
+
+import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/// Holds the ISO 20022 statuses that one bank is given against each other and against the ledger. It knows nothing of
+/// how a gateway tells transactions apart.
+public final class StatusReports {
+    /// A transaction as its sender means it. Sending an equal one is a true resend.
+    ///
+    /// @param wording all that it says beside its id and its amount
+    public record Sent(UUID id, long amount, String wording) {}
+
+    private final Banks banks;
+    private final Checker checker;
+    private final int bank;
+    private final Map<Sent, String> finalStatuses = new HashMap<>();
+    private final Map<UUID, Sent> settled = new HashMap<>();
+
+    public StatusReports(Checker checker, int bank) {
+        this.checker = checker;
+        this.banks = checker.banks();
+        this.bank = bank;
+    }
+
+    /// @param place the report's `ClrSysRef`
+    public void reported(Sent sent, String status, String place) {
+        if (status.equals("PDNG") || !checker.isWithinFaultModel()) return;
+        String earlier = finalStatuses.putIfAbsent(sent, status);
+        CERTIFIED_IS_TRUE.require(
+                earlier == null || earlier.equals(status), () -> sent + " was " + earlier + " and then " + status);
+        if (!status.equals("ACSC")) return;
+        Sent other = settled.putIfAbsent(sent.id(), sent);
+        CERTIFIED_IS_TRUE.require(
+                other == null || other.equals(sent), () -> "one payment settled " + other + " and " + sent);
+        Placement placement = banks.placementOf(bank, sent.id());
+        CERTIFIED_IS_TRUE.require(
+                placement != null
+                        && paid(placement) == sent.amount()
+                        && place.equals(placement.height() + "/" + placement.index())
+                        && placement.height() <= checker.certifiedHeight(),
+                () -> sent + " was settled at " + place + ", but the ledger has " + placement);
+    }
+
+    public boolean isFinal(Sent sent) {
+        return finalStatuses.containsKey(sent) || !checker.isWithinFaultModel();
+    }
+
+    /// For an id all of whose transactions have final statuses.
+    public void requireMoneyExplained(UUID id) {
+        CERTIFIED_IS_TRUE.require(
+                !checker.isWithinFaultModel() || paid(banks.placementOf(bank, id)) == 0 || settled.containsKey(id),
+                () -> id + " moved money, though every transaction under it was rejected");
+    }
+
+    private static long paid(@Nullable Placement placement) {
+        boolean isApplied = placement != null && placement.outcome() == Outcome.APPLIED;
+        return isApplied && placement.operation() instanceof Operation.Transfer transfer ? transfer.amount() : 0;
+    }
+}
