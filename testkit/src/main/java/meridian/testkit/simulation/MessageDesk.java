@@ -39,11 +39,14 @@ record MessageDesk(World world, int bank) {
         if (!gateway.isUp()) return;
         Genesis genesis = world.founding().genesis;
         Document document = Pacs008.read(new ByteArrayInputStream(pacs008.getBytes(UTF_8)), Integer.MAX_VALUE);
-        List<Payment> payments = new Translator(Directory.of(genesis.roster()), genesis.currency(), genesis.decimals(), 0)
+        List<Payment> payments = new Translator(
+                        Directory.of(genesis.roster()), genesis.currency(), genesis.decimals(), 0)
                 .translate(document.messages()).stream()
-                        .map(read -> new Payment(read.message(), read.transaction(), bank, listed(read.instruction(), listing)))
+                        .map(read -> new Payment(
+                                read.message(), read.transaction(), bank, listed(read.instruction(), listing)))
                         .toList();
-        List<Instruction> instructions = payments.stream().map(Payment::instruction).toList();
+        List<Instruction> instructions =
+                payments.stream().map(Payment::instruction).toList();
         for (Instruction instruction : instructions) {
             var _ = world.checker().banks().submitted(bank, gateway.name() + " by message", allowedFor(instruction));
         }

@@ -70,7 +70,8 @@ public final class MessageTraffic {
 
     private void sendNext() {
         if (isFinishing) {
-            List<Sent> open = sent.stream().filter(each -> !reports.isFinal(each)).toList();
+            List<Sent> open =
+                    sent.stream().filter(each -> !reports.isFinal(each)).toList();
             isFinished = open.isEmpty();
             if (isFinished) return;
             post(bank.gateway(), open, Listing.AS_WRITTEN, LONG_WAIT);
@@ -102,8 +103,12 @@ public final class MessageTraffic {
     }
 
     private void post(SimGateway gateway, List<Sent> transactions, Listing listing, Duration timeout) {
-        String message = "<FIToFICstmrCdtTrf><GrpHdr><MsgId>%d</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</FIToFICstmrCdtTrf>"
-                .formatted(++messages, transactions.size(), transactions.stream().map(this::xml).collect(joining()));
+        String message =
+                "<FIToFICstmrCdtTrf><GrpHdr><MsgId>%d</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</FIToFICstmrCdtTrf>"
+                        .formatted(
+                                ++messages,
+                                transactions.size(),
+                                transactions.stream().map(this::xml).collect(joining()));
         desk.post(gateway, message, listing, timeout, report -> {
             Matcher status = STATUS.matcher(report);
             for (Sent transaction : transactions) {
@@ -122,16 +127,16 @@ public final class MessageTraffic {
                 <IntrBkSttlmDt>%s</IntrBkSttlmDt><Dbtr><Nm>%s</Nm></Dbtr><DbtrAcct>%s</DbtrAcct><DbtrAgt>%s</DbtrAgt>
                 <CdtrAgt>%s</CdtrAgt><CdtrAcct>%s</CdtrAcct><RmtInf><Ustrd>%s</Ustrd></RmtInf></CdtTrfTxInf>
                 """.formatted(
-                transaction.id(),
-                change == Change.CURRENCY ? "XXX" : genesis.currency(),
-                Amount.format(transaction.amount(), genesis.decimals()),
-                change == Change.DATE ? "2027-02-06" : "2027-01-06",
-                change == Change.DEBTOR ? "Payer Two" : "Payer One",
-                account(0),
-                agent,
-                agent,
-                change == Change.NO_PAYEE ? "" : account(1),
-                change == Change.TEXT ? "Invoice 2" : "Invoice 1");
+                        transaction.id(),
+                        change == Change.CURRENCY ? "XXX" : genesis.currency(),
+                        Amount.format(transaction.amount(), genesis.decimals()),
+                        change == Change.DATE ? "2027-02-06" : "2027-01-06",
+                        change == Change.DEBTOR ? "Payer Two" : "Payer One",
+                        account(0),
+                        agent,
+                        agent,
+                        change == Change.NO_PAYEE ? "" : account(1),
+                        change == Change.TEXT ? "Invoice 2" : "Invoice 1");
     }
 
     private String account(long number) {

@@ -179,7 +179,8 @@ class PaymentsTest {
 
         assertTrue(out.contains("declined,deadline_passed") && out.contains("declined,linked_declined"));
         assertEquals("99998.00", cluster.balance("B06-1"));
-        assertEquals("beef", cluster.get("B06", "/v1/transfers/" + paid + "/receipt").text("reference"));
+        assertEquals(
+                "beef", cluster.get("B06", "/v1/transfers/" + paid + "/receipt").text("reference"));
     }
 
     @Test
@@ -194,13 +195,17 @@ class PaymentsTest {
         cluster.run("submit", file, "--report", report).failedWith("1 invalid (wrong_currency)");
         String statuses = Files.readString(report);
         assertEquals(List.of("ACSC", "RJCT AM03", "RJCT DS02", "RJCT AM05"), IsoDocuments.statuses(statuses));
-        String salt = IsoDocuments.select(statuses, "pacs.002.001.10", "//AcctSvcrRef", ".").getFirst();
+        String salt = IsoDocuments.select(statuses, "pacs.002.001.10", "//AcctSvcrRef", ".")
+                .getFirst();
         Path receipt = Files.write(
-                dir.resolve("receipt.json"), Json.toBytes(cluster.get("B06", "/v1/transfers/" + id + "/receipt").json()));
+                dir.resolve("receipt.json"),
+                Json.toBytes(
+                        cluster.get("B06", "/v1/transfers/" + id + "/receipt").json()));
         Path genesis = cluster.files().genesisFile();
 
         Files.writeString(file, IsoDocuments.pacs008("forwarded", paid));
-        Launcher.run("verify-message", "--salt", salt, file, "--receipt", receipt, "--genesis", genesis).succeeded();
+        Launcher.run("verify-message", "--salt", salt, file, "--receipt", receipt, "--genesis", genesis)
+                .succeeded();
         Files.writeString(file, IsoDocuments.pacs008("forwarded", forged));
         Launcher.run("verify-message", "--salt", salt, file, "--receipt", receipt, "--genesis", genesis)
                 .failedWith("not the transaction that was paid");
