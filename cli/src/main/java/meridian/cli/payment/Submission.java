@@ -112,10 +112,10 @@ final class Submission {
     }
 
     /// A refusal speaks only of its own attempt, and an earlier one may yet apply.
-    private static Answer sofar(@Nullable Answer earlier, Answer latest) {
+    private static Answer soFar(@Nullable Answer earlier, Answer latest) {
         if (earlier == null || earlier.status() == Status.REFUSED) return latest;
         if (!earlier.status().isOpen()) return earlier;
-        return latest.status() == Status.REFUSED ? Answer.uncertified(Status.PENDING, latest.reason()) : latest;
+        return latest.besideOpenAttempt();
     }
 
     private record Chunk(int number, int[] rows) {}
@@ -186,7 +186,7 @@ final class Submission {
                 boolean isOpen = false;
                 for (int i = first; i < end; i++) isOpen |= got.get(i).status().isOpen();
                 for (int i = first; i < end; i++) {
-                    answers.setRelease(open[i], sofar(answers.get(open[i]), got.get(i)));
+                    answers.setRelease(open[i], soFar(answers.get(open[i]), got.get(i)));
                     if (isOpen) stillOpen.add(open[i]);
                 }
             }

@@ -30,7 +30,7 @@ import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
-import meridian.gateway.json.InstructionJson;
+import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;

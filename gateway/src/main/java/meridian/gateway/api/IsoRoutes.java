@@ -18,7 +18,7 @@ import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Settler.Rejecting;
 import meridian.gateway.iso.Translator;
-import meridian.gateway.json.InstructionJson;
+import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
 import meridian.protocol.json.Json;

@@ -18,14 +18,14 @@ public final class Fields {
     private final @Nullable String[] texts;
     private @Nullable Invalid fault;
 
-    Fields(List<String> names) {
+    public Fields(List<String> names) {
         this.names = names;
         this.kinds = new JsonToken[names.size()];
         this.texts = new String[names.size()];
     }
 
     /// Consumes the value at which the parser stands, whatever it is.
-    void read(JsonParser parser) {
+    public void read(JsonParser parser) {
         Arrays.fill(kinds, null);
         Arrays.fill(texts, null);
         fault = null;
@@ -55,7 +55,7 @@ public final class Fields {
         if (fault == null) fault = new Invalid(reason, message);
     }
 
-    void requireWellFormed() {
+    public void requireWellFormed() {
         if (fault != null) throw fault;
     }
 

@@ -23,6 +23,8 @@ public enum Promise {
     MONEY_KEPT,
     /// What a bank is told is certified is on the ledger, at that place and with that outcome.
     CERTIFIED_IS_TRUE,
+    /// `ACSC` is said only of the one transaction that an id paid, and neither it nor `RJCT` ever changes.
+    STATUS_IS_OF_WHAT_WAS_SENT,
     /// An honest bank's id is on the ledger at most once.
     EXACTLY_ONCE,
     /// At most one certified answer for an id is not marked as replayed.

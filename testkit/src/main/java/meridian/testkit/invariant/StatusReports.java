@@ -1,6 +1,6 @@
 package meridian.testkit.invariant;
 
-import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
+import static meridian.testkit.invariant.Promise.STATUS_IS_OF_WHAT_WAS_SENT;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -33,14 +33,14 @@ public final class StatusReports {
     public void reported(Sent sent, String status, String place) {
         if (status.equals("PDNG") || !checker.isWithinFaultModel()) return;
         String earlier = finalStatuses.putIfAbsent(sent, status);
-        CERTIFIED_IS_TRUE.require(
+        STATUS_IS_OF_WHAT_WAS_SENT.require(
                 earlier == null || earlier.equals(status), () -> sent + " was " + earlier + " and then " + status);
         if (!status.equals("ACSC")) return;
         Sent other = settled.putIfAbsent(sent.id(), sent);
-        CERTIFIED_IS_TRUE.require(
+        STATUS_IS_OF_WHAT_WAS_SENT.require(
                 other == null || other.equals(sent), () -> "one payment settled " + other + " and " + sent);
         Placement placement = banks.placementOf(bank, sent.id());
-        CERTIFIED_IS_TRUE.require(
+        STATUS_IS_OF_WHAT_WAS_SENT.require(
                 placement != null
                         && paid(placement) == sent.amount()
                         && place.equals(placement.height() + "/" + placement.index())
@@ -54,7 +54,7 @@ public final class StatusReports {
 
     /// For an id all of whose transactions have final statuses.
     public void requireMoneyExplained(UUID id) {
-        CERTIFIED_IS_TRUE.require(
+        STATUS_IS_OF_WHAT_WAS_SENT.require(
                 !checker.isWithinFaultModel() || paid(banks.placementOf(bank, id)) == 0 || settled.containsKey(id),
                 () -> id + " moved money, though every transaction under it was rejected");
     }

@@ -1,13 +1,15 @@
-package meridian.gateway.json;
+package meridian.gateway.iso;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import meridian.gateway.iso.Instruction;
-import meridian.gateway.iso.Obstacle;
-import meridian.gateway.iso.Settlement;
+import meridian.gateway.json.Fields;
+import meridian.gateway.json.Invalid;
+import meridian.gateway.json.Orders;
+import meridian.gateway.json.OutcomeJson;
+import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
