@@ -16,6 +16,9 @@ import meridian.protocol.roster.Roster;
 /// Reads the ids, accounts and amounts in the cells of one ledger's files. Each method throws
 /// `IllegalArgumentException` with the reason why the text will not do.
 public final class Spellings {
+    /// The API takes 18 digits.
+    private static final long MAX_MILLISECONDS = 999_999_999_999_999_999L;
+
     private final String currency;
     private final int decimals;
     private final List<String> banks;
@@ -41,6 +44,19 @@ public final class Spellings {
     public static UUID id(String text) {
         if (Vocabulary.isId(text)) return UUID.fromString(text);
         throw new IllegalArgumentException("an id is a UUID, such as 3f2b8c1e-5d47-4a9b-8e21-7c6f0a1d9b34");
+    }
+
+    /// Milliseconds since 1970, with or without a spreadsheet's marks.
+    public static long milliseconds(String text) {
+        try {
+            long milliseconds = Long.parseLong(WrittenAmount.plain(text, "ms", 0));
+            if (milliseconds > MAX_MILLISECONDS) throw new IllegalArgumentException("too large");
+            return milliseconds;
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "write whole milliseconds since 1970, with every digit; in a spreadsheet, format the column as text",
+                    e);
+        }
     }
 
     /// Checks the form of an account but not that its bank exists, and returns its usual spelling.

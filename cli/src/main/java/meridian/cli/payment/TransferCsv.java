@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
@@ -20,7 +19,6 @@ import meridian.protocol.operation.Reference;
 final class TransferCsv {
     private static final Columns COLUMNS =
             Columns.needing("id", "from", "to", "amount").allowing("deadline_ms", "reference", "linked", "currency");
-    private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
 
     private final Spellings spellings;
     private final Transfers transfers;
@@ -46,7 +44,7 @@ final class TransferCsv {
         Optional<AccountId> from = row.get("from", spellings::knownAccount);
         Optional<AccountId> to = row.get("to", spellings::knownAccount);
         long amount = row.get("amount", spellings::amount);
-        long deadlineMs = row.getOr("deadline_ms", TransferCsv::milliseconds, Operation.NO_DEADLINE);
+        long deadlineMs = row.getOr("deadline_ms", Spellings::milliseconds, Operation.NO_DEADLINE);
         Reference reference = row.getOr("reference", Reference::new, Reference.NONE);
         boolean isLinked = row.getOr("linked", TransferCsv::flag, false);
         boolean isOurCurrency = spellings.isOurCurrency(row.text("currency"));
@@ -76,12 +74,6 @@ final class TransferCsv {
             break;
         }
         groupStart = end;
-    }
-
-    private static long milliseconds(String text) {
-        if (MILLISECONDS.matcher(text).matches()) return Long.parseLong(text);
-        throw new IllegalArgumentException(
-                "write whole milliseconds since 1970, with every digit; in a spreadsheet, format the column as text");
     }
 
     private static boolean flag(String text) {

@@ -28,7 +28,7 @@ class TransferCsvTest {
     void everyFieldOfATransferOverHttpIsAColumn() throws IOException {
         assertEquals(
                 new Order(ID, "B01-1", "B02-1", "5.00", 1700L, "beef", true),
-                read("B01-1,B02-1,5,1700,BEEF,TRUE/B01-1,B02-1,5,,,").order(0));
+                read("B01-1,B02-1,5,1 700.0,BEEF,TRUE/B01-1,B02-1,5,,,").order(0));
     }
 
     @ParameterizedTest

@@ -25,8 +25,9 @@ public final class Cells {
         return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == BYTE_ORDER_MARK;
     }
 
-    /// For an error message.
+    /// For an error message, which stays one line and cannot steer a terminal.
     static String quote(String cell) {
-        return "'" + (cell.length() > MAX_QUOTED_CHARS ? cell.substring(0, MAX_QUOTED_CHARS) + "..." : cell) + "'";
+        String shown = cell.length() > MAX_QUOTED_CHARS ? cell.substring(0, MAX_QUOTED_CHARS) + "..." : cell;
+        return "'" + shown.replaceAll("\\p{Cc}", "?") + "'";
     }
 }

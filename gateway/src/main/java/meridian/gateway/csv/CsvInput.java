@@ -145,24 +145,20 @@ public final class CsvInput {
     /// Returns whether the row is the table's total, which must then be right.
     private boolean checkTotal(Row row, Columns.Sum summed) {
         if (isTotalled) throw failure("it stands below the total");
-        isTotalled = isTotal(row.cells);
+        isTotalled = isTotal(row);
         if (isTotalled && row.get(summed.column(), summed.minorUnits()::applyAsLong) != sum) {
             throw failure("the total " + row.text(summed.column()) + " is not the sum of the rows above it");
         }
         return isTotalled;
     }
 
-    /// The word and one figure, and nothing else.
-    private static boolean isTotal(CSVRecord cells) {
-        int filled = 0;
-        String label = "";
-        for (int i = 0; i < cells.size() && filled <= 2; i++) {
-            String cell = Cells.trim(cells.get(i));
-            if (cell.isEmpty()) continue;
-            filled++;
-            if (label.isEmpty() && !Character.isDigit(cell.charAt(cell.length() - 1))) label = cell;
-        }
-        return filled == 2 && !label.isEmpty() && TOTAL.matcher(label).matches();
+    /// A row of data has its first needed cell filled, and not with that word.
+    private boolean isTotal(Row row) {
+        String first = row.text(columns.required().getFirst());
+        if (!first.isEmpty())
+            return first.indexOf('-') < 0 && TOTAL.matcher(first).matches();
+        return row.cells.stream()
+                .anyMatch(cell -> TOTAL.matcher(Cells.trim(cell)).matches());
     }
 
     /// An empty column says nothing, and nor does a first one without a name that only numbers the rows.

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class LastRow {
     private static final int LONGEST = Long.SIZE - 1;
 
+    /// Fewer accounts than this often have one length by chance.
+    private static final int ROWS_THAT_SET_A_LENGTH = 5;
+
     private final int column;
     private final boolean isAmount;
 
@@ -43,7 +46,7 @@ final class LastRow {
         if (width < narrowestEarlier) return "it has fewer cells than every other row";
         boolean isUnlike = (earlierSizes >>> size & 1) == 0 && earlierSizes >>> size != 0;
         if (isAmount) return isUnlike && !isSumKnown ? "its amount has decimals unlike every other row's" : null;
-        boolean othersAgree = earlierRows > 1 && Long.bitCount(earlierSizes) == 1;
+        boolean othersAgree = earlierRows >= ROWS_THAT_SET_A_LENGTH && Long.bitCount(earlierSizes) == 1;
         return isUnlike && othersAgree ? "its last cell is shorter than every other row's" : null;
     }
 

@@ -29,7 +29,7 @@ public final class StatusReports {
         this.bank = bank;
     }
 
-    /// @param place the report's `ClrSysRef`
+    /// Checks one status, whose `ClrSysRef` is `place`.
     public void reported(Sent sent, String status, String place) {
         if (status.equals("PDNG") || !checker.isWithinFaultModel()) return;
         String earlier = finalStatuses.putIfAbsent(sent, status);
@@ -60,7 +60,7 @@ public final class StatusReports {
     }
 
     private static long paid(@Nullable Placement placement) {
-        boolean isApplied = placement != null && placement.outcome() == Outcome.APPLIED;
-        return isApplied && placement.operation() instanceof Operation.Transfer transfer ? transfer.amount() : 0;
+        if (placement == null || placement.outcome() != Outcome.APPLIED) return 0;
+        return placement.operation() instanceof Operation.Transfer transfer ? transfer.amount() : 0;
     }
 }

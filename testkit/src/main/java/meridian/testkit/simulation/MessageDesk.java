@@ -48,7 +48,9 @@ record MessageDesk(World world, int bank) {
         List<Instruction> instructions =
                 payments.stream().map(Payment::instruction).toList();
         for (Instruction instruction : instructions) {
-            var _ = world.checker().banks().submitted(bank, gateway.name() + " by message", false, allowedFor(instruction));
+            var _ = world.checker()
+                    .banks()
+                    .submitted(bank, gateway.name() + " by message", false, allowedFor(instruction));
         }
         gateway.process().run(() -> {
             var _ = new Settler(gateway.core(), KEYS, world.scheduler()::nowNanos, Runnable::run)
