@@ -20,6 +20,35 @@ tests:
       - { expr: count(ALERTS), eval_time: 1m, exp_samples: [{ value: 1 }] }
       - { expr: count(ALERTS), eval_time: 65m, exp_samples: [] }
       - { expr: count(ALERTS), eval_time: 72m, exp_samples: [{ value: 1 }] }
+  - name: an old proof raises no alert again after its node was down, or lost its disk
+    interval: 1m
+    input_series:
+      - { series: 'meridian_evidence_proofs{instance="down"}', values: 1x119 stale _x2 1x120 }
+      - { series: 'meridian_evidence_proofs{instance="down for hours"}', values: 1x30 stale _x110 1x100 }
+      - { series: 'meridian_evidence_proofs{instance="wiped"}', values: 1x119 0x10 1x120 }
+    alert_rule_test:
+      - { eval_time: 150m, alertname: MeridianCheatingProved, exp_alerts: [] }
+      - { eval_time: 181m, alertname: MeridianCheatingProved, exp_alerts: [] }
+  - name: each alarm alerts once, however many nodes raise it
+    interval: 1m
+    input_series:
+      - { series: 'meridian_alarms{code="bank_suspended", instance="a"}', values: 1x9 }
+      - { series: 'meridian_alarms{code="bank_suspended", instance="b"}', values: 1x9 }
+      - { series: 'meridian_alarms{code="old_rules", instance="a"}', values: 1x9 }
+      - { series: 'meridian_alarms{code="epochs_used_up", instance="a"}', values: 0x9 }
+    promql_expr_test:
+      - expr: count by (alertname, code) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="MeridianBankCannotPay", code="bank_suspended"}', value: 1 }
+          - { labels: '{alertname="MeridianAlarm", code="old_rules"}', value: 1 }
+  - name: a gateway that has a quorum and cannot pay is critical
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_quorum{bank="B01"}', values: 1x5 }
+      - { series: 'meridian_gateway_can_pay{bank="B01"}', values: 1 0x4 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 3m, exp_samples: [{ value: 1 }] }
   - name: crowded seats alert only if they do not move back
     interval: 1m
     input_series:

@@ -70,7 +70,8 @@ groups:
           summary: "{{ $labels.instance }} disagrees with a certified result"
           runbook: docs/monitoring.md#meridianwrongresult
       - alert: MeridianCheatingProved
-        expr: meridian_evidence_proofs > 0 unless meridian_evidence_proofs == meridian_evidence_proofs offset 1h
+        # Against the most that it ever held, so that neither a gap in the samples nor a new disk makes a proof new.
+        expr: meridian_evidence_proofs > 0 unless meridian_evidence_proofs <= max_over_time(meridian_evidence_proofs[30d:5m] offset 1h)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} holds a new proof that a member cheated"
@@ -81,6 +82,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has halted on proof of a fork"
           runbook: docs/monitoring.md#meridianhalted
+      - alert: MeridianBankCannotPay
+        expr: max by (job, code) (meridian_alarms{code=~"bank_suspended|no_key_in_force"}) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger lets a bank pay nothing: {{ $labels.code }}"
+          runbook: docs/monitoring.md#meridianbankcannotpay
+      - alert: MeridianAlarm
+        # Every alarm that has no alert of its own.
+        expr: max by (job, code) (meridian_alarms{code!~"halted|wrong_result|no_margin|seat_unfilled|fenced|bank_suspended|no_key_in_force"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The alarm {{ $labels.code }} is raised; 'meridian status' has its detail"
+          runbook: docs/monitoring.md#meridianalarm
       - alert: MeridianDiskFilling
         expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1 or predict_linear(meridian_disk_free_bytes[1h], 86400) < 0
         for: 15m
@@ -96,7 +112,7 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanize }} s from the members' median"
           runbook: docs/monitoring.md#meridianclockskew
       - alert: MeridianGatewayCannotWrite
-        expr: meridian_gateway_state{state=~"opening|superseded|stopped"} == 1 or meridian_gateway_quorum == 0
+        expr: meridian_gateway_can_pay == 0 or on (instance, bank) meridian_gateway_state{state="superseded"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:

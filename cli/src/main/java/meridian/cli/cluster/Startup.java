@@ -1,5 +1,7 @@
 package meridian.cli.cluster;
 
+import meridian.cli.Terminal;
+import java.net.http.HttpResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -130,12 +132,17 @@ public final class Startup {
                 .toList();
         var healthy = new ArrayList<Entry>();
         for (int i = 0; i < probes.size(); i++) {
-            if (probes.get(i)
-                    .join()
-                    .filter(answer -> answer.statusCode() == 200)
-                    .isPresent()) healthy.add(waiting.get(i));
+            if (probes.get(i).join().filter(Startup::isAsWellAsItGets).isPresent()) healthy.add(waiting.get(i));
         }
         return healthy;
+    }
+
+    /// Waiting does not help a gateway whose bank the ledger will not let pay, and the cure may need it running.
+    private static boolean isAsWellAsItGets(HttpResponse<byte[]> health) {
+        if (health.statusCode() == 200) return true;
+        if (!List.of("bank_suspended", "key_not_in_force").contains(Survey.errorIn(health, "error"))) return false;
+        Terminal.note(Survey.errorIn(health, "message"));
+        return true;
     }
 
     private void tend() throws IOException {

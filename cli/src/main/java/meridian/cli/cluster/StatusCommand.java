@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 @AutoService(Subcommand.class)
 @Command(
         name = "status",
-        description = "Show the height, the committee, each node's lag, and why progress has stopped.")
+        description = "Show the height, the committee, each node's lag, every alarm, and why progress has stopped.")
 public final class StatusCommand implements Subcommand {
 
     @Mixin
@@ -49,6 +49,8 @@ public final class StatusCommand implements Subcommand {
             out.println("STOPPED (" + text(stall, "reason") + "): " + text(stall, "detail"));
             if (!stall.path("call").isEmpty()) out.println("Banks to call: " + listed(stall.path("call")));
         }
+        for (JsonNode alarm : status.path("alarms"))
+            out.println("ALARM (" + text(alarm, "code") + "): " + text(alarm, "detail"));
         out.println();
         printAligned(rowsOf(status), out);
     }
@@ -67,7 +69,7 @@ public final class StatusCommand implements Subcommand {
         }
         for (JsonNode gateway : status.path("gateways")) {
             String state =
-                    gateway.path("serving").asBoolean() ? "up" : isUp(gateway) ? "up, not serving" : down(gateway);
+                    gateway.path("serving").asBoolean() ? "up" : isUp(gateway) ? "up, not serving: " + text(gateway, "problem") : down(gateway);
             rows.add(List.of(text(gateway, "name"), "", "gateway", "", "", state));
         }
         return rows;
@@ -83,7 +85,8 @@ public final class StatusCommand implements Subcommand {
 
     private static String stateOf(JsonNode node) {
         if (!isUp(node)) return down(node);
-        return node.hasNonNull("stalled") ? "up, " + text(node.path("stalled"), "reason") : "up";
+        if (node.hasNonNull("stalled")) return "up, " + text(node.path("stalled"), "reason");
+        return node.path("fenced").asBoolean(false) ? "up, fenced" : "up";
     }
 
     private static String down(JsonNode process) {

@@ -1,5 +1,7 @@
 package meridian.cli.cluster;
 
+import meridian.protocol.wire.MalformedException;
+import java.util.stream.Stream;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,7 +33,7 @@ public final class Survey {
 
     private final Cluster cluster;
     private final Map<Entry, JsonNode> reports = new LinkedHashMap<>();
-    private final Map<Entry, Integer> gatewayHealth = new LinkedHashMap<>();
+    private final Map<Entry, HttpResponse<byte[]>> gatewayHealth = new LinkedHashMap<>();
 
     /// The report of the node that is furthest ahead, or an empty object.
     private final JsonNode freshest;
@@ -60,7 +62,7 @@ public final class Survey {
     }
 
     private void record(Entry process, HttpResponse<byte[]> response) {
-        if (process.kind() == ProcessKind.GATEWAY) gatewayHealth.put(process, response.statusCode());
+        if (process.kind() == ProcessKind.GATEWAY) gatewayHealth.put(process, response);
         else if (response.statusCode() == 200) reports.put(process, Json.parse(response.body()));
     }
 
@@ -122,11 +124,32 @@ public final class Survey {
                 .orElse(freshest.path("stalled"));
     }
 
+    /// Every node's alarms, each once, and then each gateway that is up and cannot pay.
+    private List<JsonNode> alarms() {
+        var ofNodes = reports.values().stream().flatMap(report -> report.path("alarms").valueStream());
+        var ofGateways = gatewayHealth.entrySet().stream()
+                .filter(health -> health.getValue().statusCode() != 200)
+                .map(health -> Json.object()
+                        .put("code", "cannot_pay")
+                        .put("detail", health.getKey().name() + ": " + errorIn(health.getValue(), "message")));
+        return Stream.<JsonNode>concat(ofNodes, ofGateways).distinct().toList();
+    }
+
+    /// A proxy in front of a gateway may answer for it, and not in JSON.
+    static String errorIn(HttpResponse<byte[]> response, String field) {
+        try {
+            return Json.text(Json.parse(response.body()), field);
+        } catch (MalformedException _) {
+            return "HTTP " + response.statusCode();
+        }
+    }
+
     /// What `status --json` prints.
     public ObjectNode toJson() {
         ObjectNode json = Json.object().put("height", height()).put("epoch", epoch());
         committee().forEach(json.putArray("committee")::add);
         json.set("stalled", stall());
+        json.putArray("alarms").addAll(alarms());
         json.putArray("nodes").addAll(cluster.nodes().stream().map(this::node).toList());
         json.putArray("gateways")
                 .addAll(cluster.gatewayProcesses().stream().map(this::gateway).toList());
@@ -149,11 +172,13 @@ public final class Survey {
     }
 
     private ObjectNode gateway(Entry gateway) {
+        HttpResponse<byte[]> health = gatewayHealth.get(gateway);
         ObjectNode json = Json.object()
                 .put("name", gateway.name())
-                .put("up", gatewayHealth.containsKey(gateway))
-                .put("serving", gatewayHealth.getOrDefault(gateway, 0) == 200);
-        return gatewayHealth.containsKey(gateway) ? json : withWhyItStopped(gateway, json);
+                .put("up", health != null)
+                .put("serving", health != null && health.statusCode() == 200);
+        if (health == null) return withWhyItStopped(gateway, json);
+        return health.statusCode() == 200 ? json : json.put("problem", errorIn(health, "error"));
     }
 
     private ObjectNode withWhyItStopped(Entry process, ObjectNode json) {

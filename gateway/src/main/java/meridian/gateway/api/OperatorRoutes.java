@@ -1,5 +1,6 @@
 package meridian.gateway.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,16 +36,17 @@ final class OperatorRoutes {
                         status(call.tenant(), call.gateway().status())));
     }
 
+    /// Green only if every bank here can pay. The code is the first bank's problem, and the message has them all.
     private static Response health(Api api) {
+        var codes = new ArrayList<String>();
+        var messages = new ArrayList<String>();
         for (Tenant tenant : api.tenants()) {
             GatewayStatus status = tenant.gateway().status();
-            if (status.state() == GatewayState.SPARE || (status.state() == GatewayState.WRITING && status.quorum()))
-                continue;
-            String code = status.state() == GatewayState.WRITING
-                    ? "no_quorum"
-                    : status.state().label();
-            throw new HttpError(503, code, "the gateway of " + tenant.name() + " cannot write: " + code + hint(tenant));
+            if (status.canPay()) continue;
+            codes.add(status.problem());
+            messages.add(tenant.name() + " cannot pay: " + status.problem() + (status.quorum() ? "" : hint(tenant)));
         }
+        if (!codes.isEmpty()) throw new HttpError(503, codes.getFirst(), String.join("; ", messages));
         return Response.json(200, Json.object().put("status", "serving"));
     }
 
@@ -60,6 +62,8 @@ final class OperatorRoutes {
         var json = Json.object()
                 .put("bank", tenant.name())
                 .put("state", status.state().label())
+                .put("can_pay", status.canPay())
+                .put("problem", status.canPay() ? null : status.problem())
                 .put("quorum", status.quorum())
                 .put("epoch", status.epoch())
                 .put("height", status.height())

@@ -57,6 +57,7 @@ public final class Tenant {
             Tags tags = bank.and("state", state.label());
             gauge(metrics, "state", "1 for the state that it is in", tags, now -> now.state() == state ? 1 : 0);
         }
+        gauge(metrics, "can.pay", "1 while the bank can pay here", bank, now -> now.canPay() ? 1 : 0);
         gauge(metrics, "quorum", "1 while certificates arrive", bank, now -> now.quorum() ? 1 : 0);
         gauge(metrics, "height", "The highest certified height seen", bank, GatewayStatus::height);
         gauge(metrics, "waiting.operations", "Accepted and not yet signed", bank, GatewayStatus::waitingOperations);

@@ -1,5 +1,7 @@
 package meridian.node.http;
 
+import meridian.node.monitor.Observation;
+import meridian.node.monitor.Alarm;
 import meridian.node.monitor.Monitor;
 import meridian.node.monitor.NodeMetrics;
 import meridian.node.monitor.Stall;
@@ -38,10 +40,14 @@ public final class NodeApi {
         return routes;
     }
 
-    /// Anyone may ask, so it gives only the reason's code.
+    /// Anyone may ask, so it gives only codes. An alarm leaves the answer at 200, or a supervisor would take down the
+    /// last members of a quorum because they are the last.
     private static Response health(Monitor monitor) {
-        Stall stall = Stall.diagnose(monitor.observe());
+        Observation seen = monitor.observe();
+        Stall stall = Stall.diagnose(seen);
         if (stall != null) throw new HttpError(503, stall.reason(), "not serving: " + stall.reason());
-        return Response.json(200, Json.object().put("status", "serving"));
+        var json = Json.object().put("status", "serving");
+        Alarm.raisedBy(seen).stream().map(Alarm::code).distinct().map(Json::nameOf).forEach(json.putArray("alarms")::add);
+        return Response.json(200, json);
     }
 }

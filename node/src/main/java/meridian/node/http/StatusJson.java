@@ -9,7 +9,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
-import meridian.replica.audit.Alarm;
+import meridian.node.monitor.Alarm;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +57,8 @@ record StatusJson(Genesis genesis) {
     }
 
     private static void putAlarms(ArrayNode alarms, Observation seen) {
-        Alarm audit = seen.audit().alarm();
-        if (audit != null) addAlarm(alarms, "wrong_result", audit.describe());
-        seen.seats().alarm().ifPresent(detail -> addAlarm(alarms, "seat_unfilled", detail));
-        if (seen.ordering().fenced()) addAlarm(alarms, "fenced", seen.name() + " waits for a new voting key");
-    }
-
-    private static void addAlarm(ArrayNode alarms, String code, String detail) {
-        alarms.addObject().put("code", code).put("detail", detail);
+        for (Alarm alarm : Alarm.raisedBy(seen))
+            alarms.addObject().put("code", Json.nameOf(alarm.code())).put("detail", alarm.detail());
     }
 
     private static void putVoting(ObjectNode json, Observation seen) {
@@ -95,7 +89,7 @@ record StatusJson(Genesis genesis) {
 
     private static void putAudit(ObjectNode json, Observation seen) {
         Commit checked = seen.audit().checked();
-        Alarm alarm = seen.audit().alarm();
+        var alarm = seen.audit().alarm();
         json.put("proofs", seen.audit().charges().size()).put("audit_alarm", alarm == null ? null : alarm.describe());
         if (checked != null) json.put("audit_height", checked.height()).put("audit_lag_ms", seen.auditLagMillis());
     }

@@ -96,6 +96,7 @@ public final class Monitor {
                 follower,
                 replica.catchup().status(),
                 replica.orderingReport(),
+                replica.membership().current(),
                 replica.membership().report(),
                 replica.accountability().report(),
                 network.problems(),

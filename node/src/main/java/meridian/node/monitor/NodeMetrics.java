@@ -23,6 +23,7 @@ public final class NodeMetrics {
     private final Metrics metrics;
     private final Monitor monitor;
     private Observation seen;
+    private List<Alarm> alarms = List.of();
 
     public NodeMetrics(Metrics metrics, Monitor monitor, ThreadPlatform platform, OpenFiles files, TlsNetwork network) {
         this.metrics = metrics;
@@ -31,6 +32,7 @@ public final class NodeMetrics {
         addProgress();
         addCommittee();
         addAudit();
+        addAlarms();
         addDisk(files);
         metrics.watch(network, Tags.empty());
         platform.loops()
@@ -43,6 +45,7 @@ public final class NodeMetrics {
 
     public synchronized Response scrape() {
         seen = monitor.observe();
+        alarms = Alarm.raisedBy(seen);
         return metrics.scrape();
     }
 
@@ -118,6 +121,16 @@ public final class NodeMetrics {
                 now -> flag(now.audit().halt() != null));
     }
 
+    private void addAlarms() {
+        for (Alarm.Code code : Alarm.Code.values()) {
+            metrics.gauge(
+                    "alarms",
+                    "The alarms that are raised",
+                    Tags.of("code", Json.nameOf(code)),
+                    () -> alarms.stream().filter(alarm -> alarm.code() == code).count());
+        }
+    }
+
     private void addDisk(OpenFiles files) {
         metrics.counter("disk.written.bytes", "Bytes written", Tags.empty(), files::writtenBytes);
         metrics.counter("disk.syncs", "Syncs of files", Tags.empty(), files::syncs);
@@ -136,7 +149,7 @@ public final class NodeMetrics {
     /// By their answers to the previous scrape's question.
     private long readyStandbys() {
         List<Node> eligible = seen.roster().nodes(Role.STANDBY).stream()
-                .filter(node -> seen.roster().bank(node.bank()).mayHoldSeat())
+                .filter(seen::couldTakeASeat)
                 .toList();
         var sightings = monitor.survey(eligible);
         return eligible.stream()

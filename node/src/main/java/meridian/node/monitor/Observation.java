@@ -1,5 +1,7 @@
 package meridian.node.monitor;
 
+import meridian.protocol.roster.Node;
+import meridian.replica.membership.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// What each part of a node reported at about one moment.
 ///
 /// @param certificateAgeMillis since this node last reached a new certified height, by its own monotonic clock
+/// @param membership missing while the node loads its state
 /// @param unreachable the transport's reason for each node that it cannot reach
 /// @param silent the nodes that have left a question unanswered
 /// @param voting the members whose heartbeats show that they vote, which only another voter hears
@@ -28,6 +31,7 @@ public record Observation(
         FollowerStatus follower,
         CatchupStatus catchup,
         OrderingReport ordering,
+        Membership.@Nullable Current membership,
         SeatReport seats,
         AuditReport audit,
         Map<String, String> unreachable,
@@ -51,6 +55,13 @@ public record Observation(
     public int quorumMargin() {
         int selfOut = roster().isSeated(name) && ordering.term() == null ? 1 : 0;
         return roster().committee().faults() - absentMembers().size() - selfOut;
+    }
+
+    /// Whether the rules would let this standby replace a member that fails.
+    boolean couldTakeASeat(Node standby) {
+        return roster().mayHoldSeat(standby)
+                && (membership == null
+                        || !membership.state().hasUsedUpItsEpochs(roster().bank(standby.bank()), membership.executed()));
     }
 
     /// What heartbeats say of the other members. Empty unless this node votes.

@@ -30,7 +30,8 @@ function announce(tone, text) {
 function showStatus(status) {
   byId("source").textContent = `as seen by ${status.name} of ${status.bank} · ledger ${status.ledger.slice(0, 16)}`;
   const stall = status.stalled;
-  if (!stall) announce("good", "Certificates are flowing.");
+  if (!stall && status.alarms.length) announce("late", "Certificates are flowing, but something needs attention.");
+  else if (!stall) announce("good", "Certificates are flowing.");
   else announce("bad", `No progress: ${stall.detail}.${stall.call.length ? ` Call ${stall.call.join(", ")}.` : ""}`);
   byId("alarms").replaceChildren(...status.alarms.map((alarm) => element("li", "bad", alarm.detail)));
   byId("height").textContent = number(status.height);

@@ -52,6 +52,14 @@ public final class LiveCluster implements AutoCloseable {
         cluster = Cluster.open(dir);
     }
 
+    /// The smallest that tolerates a fault: four members, each of its own bank.
+    static LiveCluster ofFour(Path dir) throws IOException, InterruptedException {
+        return new LiveCluster(
+                dir,
+                "up --cores 4 --banks 4 --accounts 400 --standbys 0 --watchers 0 --gateways 1 --base-port "
+                        + TestPorts.freeBase());
+    }
+
     /// Starts the stopped cluster in `dir`, whatever its size.
     static LiveCluster reopen(Path dir) throws IOException, InterruptedException {
         return new LiveCluster(dir, "up --no-drill");

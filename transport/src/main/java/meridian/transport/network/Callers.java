@@ -69,7 +69,7 @@ final class Callers {
                     case Peer.Gateway gateway -> removeGateway(gateway, lane, connection);
                 }
                 if (peer != null && (reason.startsWith("malformed") || reason.startsWith("greedy")))
-                    warn("cut off " + peer + ": " + reason);
+                    warn("cut off " + endpoint.directory().nameOf(peer) + ": " + reason);
             }
         };
     }
@@ -90,7 +90,7 @@ final class Callers {
     /// The receiver is told under the lock, so that it hears of one gateway's comings and goings in order.
     private synchronized void addGateway(Peer.Gateway peer, Lane lane, Connection connection, Channel channel) {
         if (!gateways.containsKey(peer) && sessionsOf(peer.bank()) >= SESSIONS_PER_BANK) {
-            throw new Refusal("too_many_gateways", "bank " + peer.bank() + " has " + SESSIONS_PER_BANK + " already");
+            throw new Refusal("too_many_gateways", endpoint.directory().roster().nameOfBank(peer.bank()) + " has " + SESSIONS_PER_BANK + " already");
         }
         connection.welcome();
         gateways.computeIfAbsent(peer, _ -> new RemoteGateway(endpoint)).attach(lane, connection, channel.eventLoop());

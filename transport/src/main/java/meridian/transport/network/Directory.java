@@ -28,6 +28,13 @@ record Directory(Roster roster) {
         return peer instanceof Peer.Gateway || !isUrgent(peer);
     }
 
+    String nameOf(Peer peer) {
+        return switch (peer) {
+            case Peer.Node node -> node.name();
+            case Peer.Gateway gateway -> "a gateway of " + roster.nameOfBank(gateway.bank());
+        };
+    }
+
     boolean lists(Peer peer) {
         return switch (peer) {
             case Peer.Node node -> roster.node(node.name()) != null;

@@ -1,0 +1,79 @@
+package meridian.node.monitor;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.committee.Member;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
+import meridian.replica.follower.Divergence;
+import meridian.replica.membership.Membership;
+import meridian.replica.membership.RulesVersion;
+
+/// Something that needs a person, whether or not certificates still flow. The status, the health check, the page and
+/// the metrics all show this one list.
+///
+/// @param detail reads the same on every node that sees the same thing, so that their lists can be merged
+public record Alarm(Code code, String detail) {
+    /// The gravest first. `docs/monitoring.md` says what to do about each.
+    public enum Code {
+        HALTED,
+        WRONG_RESULT,
+        NO_MARGIN,
+        SEAT_UNFILLED,
+        FENCED,
+        BANK_SUSPENDED,
+        NO_KEY_IN_FORCE,
+        BANK_BARRED,
+        EPOCHS_USED_UP,
+        OLD_RULES
+    }
+
+    public static List<Alarm> raisedBy(Observation seen) {
+        var alarms = new ArrayList<Alarm>();
+        if (seen.audit().halt() != null) alarms.add(new Alarm(Code.HALTED, seen.audit().halt()));
+        Divergence divergence = seen.follower().divergence();
+        if (seen.audit().alarm() != null) alarms.add(new Alarm(Code.WRONG_RESULT, seen.audit().alarm().describe()));
+        else if (divergence != null) alarms.add(new Alarm(Code.WRONG_RESULT, seen.name() + ": " + divergence.describe()));
+        if (seen.ordering().term() != null && seen.quorumMargin() <= 0) alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
+        seen.seats().alarm().ifPresent(detail -> alarms.add(new Alarm(Code.SEAT_UNFILLED, detail)));
+        if (seen.ordering().fenced()) alarms.add(new Alarm(Code.FENCED, seen.name() + " waits for a new voting key"));
+        // A node that is catching up passes through old rosters, whose troubles may be long over.
+        if (seen.membership() != null && seen.catchup().current()) alarms.addAll(inState(seen.membership()));
+        return List.copyOf(alarms);
+    }
+
+    /// What the ledger's own state shows.
+    static List<Alarm> inState(Membership.Current now) {
+        var alarms = new ArrayList<Alarm>();
+        Roster roster = now.state().roster();
+        for (Bank bank : roster.banks()) {
+            String name = bank.name();
+            if (bank.suspended()) alarms.add(new Alarm(Code.BANK_SUSPENDED, name + " is suspended, and cannot pay"));
+            if (bank.paymentKeys().isEmpty() || bank.gatewayKeys().isEmpty()) {
+                String kind = bank.paymentKeys().isEmpty() ? "payment" : "gateway";
+                alarms.add(new Alarm(Code.NO_KEY_IN_FORCE, name + " has no " + kind + " key in force, and cannot pay"));
+            }
+            if (bank.barred()) alarms.add(new Alarm(Code.BANK_BARRED, name + " is barred from the seats for cheating"));
+            if (now.state().hasUsedUpItsEpochs(bank, now.executed()))
+                alarms.add(new Alarm(Code.EPOCHS_USED_UP, name + " has ended too many epochs to take a seat or a new key for one"));
+        }
+        RulesVersion rules = now.state().rules();
+        int version = rules.at(now.executed().height());
+        if (version < RulesVersion.KNOWN) {
+            String next = rules.version() > version
+                    ? "version " + rules.version() + " begins at height " + rules.fromHeight()
+                    : "switch with 'meridian propose rules " + RulesVersion.KNOWN + " HEIGHT'";
+            alarms.add(new Alarm(
+                    Code.OLD_RULES,
+                    "the ledger is on version " + version + " of the rules, under which a few banks can create money"
+                            + " or exhaust the nodes; " + next));
+        }
+        return alarms;
+    }
+
+    private static String margin(Observation seen) {
+        List<String> absent = seen.absentMembers().stream().map(Member::name).toList();
+        return (seen.quorumMargin() == 0 ? "one more failure stops payments" : "there is no quorum")
+                + (absent.isEmpty() ? "" : "; missing: " + String.join(", ", absent));
+    }
+}
