@@ -12,14 +12,13 @@ public final class NativeCrypto {
 
     /// The provider, ready for use.
     ///
-    /// @throws CryptoFailure if its library could not be loaded
+    /// @throws CryptoFailure if its library could not be loaded. The cause names the folder
     public static Provider provider() {
         Throwable failure = PROVIDER.getLoadingError();
         if (failure == null) return PROVIDER;
         throw new CryptoFailure(
-                "the signature library cannot run from the temporary folder " + System.getProperty("java.io.tmpdir")
-                        + ", which must be writable and not mounted noexec; name another with"
-                        + " JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=DIR",
+                "the signature library cannot run from the temporary folder, which must be writable and not mounted"
+                        + " noexec; name another with JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=DIR",
                 failure);
     }
 

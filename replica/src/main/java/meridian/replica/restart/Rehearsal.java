@@ -69,7 +69,7 @@ public final class Rehearsal {
         ProvenRoster banks = provenRoster();
         var reports = new Reports(
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
-        List<Commit> ends = play(reports, members.isEmpty() ? reports.defaultMembers(cheatingBanks()) : members);
+        List<Commit> ends = play(reports, members);
         var order = new Restart.Order(ends);
         return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order);
     }
@@ -98,8 +98,10 @@ public final class Rehearsal {
     }
 
     /// Executes the tail and then the restart's own block, and returns the results that end an epoch.
-    private List<Commit> play(Reports reports, List<String> members) {
-        for (String member : members) {
+    ///
+    /// @param named none for the default choice, which must wait for the tail: it may bar or rest a node
+    private List<Commit> play(Reports reports, List<String> named) {
+        for (String member : named) {
             int bank = base.roster().requireNode(member).bank();
             require(
                     !cheatingBanks().contains(bank),
@@ -110,6 +112,7 @@ public final class Rehearsal {
         }
         reports.all().forEach(this::requireKept);
         Commit last = executed.isEmpty() ? base.commit() : executed.lastEntry().getValue();
+        List<String> members = named.isEmpty() ? reports.defaultMembers(follower.status().roster(), cheatingBanks()) : named;
         Bytes act = reports.seating(members).toBytes();
         Commit end = execute(Block.of(
                 epoch(),

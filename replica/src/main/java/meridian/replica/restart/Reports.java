@@ -1,5 +1,6 @@
 package meridian.replica.restart;
 
+import java.util.stream.Stream;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.Comparator;
@@ -92,16 +93,17 @@ public final class Reports {
     /// One offered node for each of as many banks as there are seats now: those that have the ledger first, and
     /// among them the present members.
     ///
+    /// @param latest the roster after the tail
     /// @param excluded the indexes of banks that get no seat
-    public List<String> defaultMembers(Set<Integer> excluded) {
+    public List<String> defaultMembers(Roster latest, Set<Integer> excluded) {
         var banks = new HashSet<>(excluded);
         return reports.stream()
                 .sorted(Comparator.comparing((Report report) -> report.certificate() == null)
                         .thenComparing(
-                                report -> report.offers().stream().noneMatch(offer -> roster.isSeated(offer.node()))))
+                                report -> report.offers().stream().noneMatch(offer -> latest.isSeated(offer.node()))))
                 .flatMap(report -> report.offers().stream())
-                .map(offer -> roster.requireNode(offer.node()))
-                .filter(node -> roster.mayHoldSeat(node) && banks.add(node.bank()))
+                .flatMap(offer -> Stream.ofNullable(latest.node(offer.node())))
+                .filter(node -> latest.mayHoldSeat(node) && banks.add(node.bank()))
                 .limit(roster.committee().size())
                 .map(Node::name)
                 .toList();

@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.Plots.assertServes;
@@ -55,6 +56,22 @@ class CeremonyTest {
         assertEquals(3, consortium.committee().epoch());
         consortium.awaitCertificate(late);
         assertEquals(60, bob.certifiedBalance());
+    }
+
+    @Test
+    void aMemberThatAnUncertifiedActHasRestedGetsNoSeat() {
+        consortium.runFor(ofSeconds(1));
+        consortium.network().drop(sent -> sent.message().statements().stream()
+                .anyMatch(signed -> signed.statement() instanceof Commit));
+        String resting = consortium.voters().getLast().name();
+        Plots.enact(consortium, consortium.leader(), new Change.RestNode(resting, true), consortium.roster().banks());
+        consortium.runFor(ofMillis(50));
+        consortium.hosts().forEach(Host::kill);
+        consortium.network().heal();
+
+        restartAfterAPowerLoss();
+
+        assertFalse(consortium.roster().isSeated(resting));
     }
 
     private void restartAfterAPowerLoss() {
