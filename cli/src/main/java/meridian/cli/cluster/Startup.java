@@ -1,8 +1,7 @@
 package meridian.cli.cluster;
 
-import meridian.cli.Terminal;
-import java.net.http.HttpResponse;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.transport.process.Openings;
 

@@ -68,8 +68,9 @@ public final class StatusCommand implements Subcommand {
                     stateOf(node)));
         }
         for (JsonNode gateway : status.path("gateways")) {
-            String state =
-                    gateway.path("serving").asBoolean() ? "up" : isUp(gateway) ? "up, not serving: " + text(gateway, "problem") : down(gateway);
+            String state = gateway.path("serving").asBoolean()
+                    ? "up"
+                    : isUp(gateway) ? "up, not serving: " + text(gateway, "problem") : down(gateway);
             rows.add(List.of(text(gateway, "name"), "", "gateway", "", "", state));
         }
         return rows;

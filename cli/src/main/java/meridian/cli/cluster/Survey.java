@@ -1,7 +1,5 @@
 package meridian.cli.cluster;
 
-import meridian.protocol.wire.MalformedException;
-import java.util.stream.Stream;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,9 +11,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.json.Json;
+import meridian.protocol.wire.MalformedException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -126,7 +126,8 @@ public final class Survey {
 
     /// Every node's alarms, each once, and then each gateway that is up and cannot pay.
     private List<JsonNode> alarms() {
-        var ofNodes = reports.values().stream().flatMap(report -> report.path("alarms").valueStream());
+        var ofNodes = reports.values().stream()
+                .flatMap(report -> report.path("alarms").valueStream());
         var ofGateways = gatewayHealth.entrySet().stream()
                 .filter(health -> health.getValue().statusCode() != 200)
                 .map(health -> Json.object()

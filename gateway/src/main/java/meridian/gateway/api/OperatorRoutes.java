@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;

@@ -1,9 +1,9 @@
 package meridian.node.http;
 
-import meridian.node.monitor.Observation;
 import meridian.node.monitor.Alarm;
 import meridian.node.monitor.Monitor;
 import meridian.node.monitor.NodeMetrics;
+import meridian.node.monitor.Observation;
 import meridian.node.monitor.Stall;
 import meridian.protocol.json.Json;
 import meridian.replica.Replica;
@@ -47,7 +47,11 @@ public final class NodeApi {
         Stall stall = Stall.diagnose(seen);
         if (stall != null) throw new HttpError(503, stall.reason(), "not serving: " + stall.reason());
         var json = Json.object().put("status", "serving");
-        Alarm.raisedBy(seen).stream().map(Alarm::code).distinct().map(Json::nameOf).forEach(json.putArray("alarms")::add);
+        Alarm.raisedBy(seen).stream()
+                .map(Alarm::code)
+                .distinct()
+                .map(Json::nameOf)
+                .forEach(json.putArray("alarms")::add);
         return Response.json(200, json);
     }
 }

@@ -1,6 +1,7 @@
 package meridian.node.http;
 
 import java.util.List;
+import meridian.node.monitor.Alarm;
 import meridian.node.monitor.Observation;
 import meridian.node.monitor.Stall;
 import meridian.protocol.committee.Member;
@@ -9,7 +10,6 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
-import meridian.node.monitor.Alarm;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;

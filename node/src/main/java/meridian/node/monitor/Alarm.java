@@ -30,11 +30,15 @@ public record Alarm(Code code, String detail) {
 
     public static List<Alarm> raisedBy(Observation seen) {
         var alarms = new ArrayList<Alarm>();
-        if (seen.audit().halt() != null) alarms.add(new Alarm(Code.HALTED, seen.audit().halt()));
+        if (seen.audit().halt() != null)
+            alarms.add(new Alarm(Code.HALTED, seen.audit().halt()));
         Divergence divergence = seen.follower().divergence();
-        if (seen.audit().alarm() != null) alarms.add(new Alarm(Code.WRONG_RESULT, seen.audit().alarm().describe()));
-        else if (divergence != null) alarms.add(new Alarm(Code.WRONG_RESULT, seen.name() + ": " + divergence.describe()));
-        if (seen.ordering().term() != null && seen.quorumMargin() <= 0) alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
+        if (seen.audit().alarm() != null)
+            alarms.add(new Alarm(Code.WRONG_RESULT, seen.audit().alarm().describe()));
+        else if (divergence != null)
+            alarms.add(new Alarm(Code.WRONG_RESULT, seen.name() + ": " + divergence.describe()));
+        if (seen.ordering().term() != null && seen.quorumMargin() <= 0)
+            alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
         seen.seats().alarm().ifPresent(detail -> alarms.add(new Alarm(Code.SEAT_UNFILLED, detail)));
         if (seen.ordering().fenced()) alarms.add(new Alarm(Code.FENCED, seen.name() + " waits for a new voting key"));
         // A node that is catching up passes through old rosters, whose troubles may be long over.
@@ -54,8 +58,6 @@ public record Alarm(Code code, String detail) {
                 alarms.add(new Alarm(Code.NO_KEY_IN_FORCE, name + " has no " + kind + " key in force, and cannot pay"));
             }
             if (bank.barred()) alarms.add(new Alarm(Code.BANK_BARRED, name + " is barred from the seats for cheating"));
-            if (now.state().hasUsedUpItsEpochs(bank, now.executed()))
-                alarms.add(new Alarm(Code.EPOCHS_USED_UP, name + " has ended too many epochs to take a seat or a new key for one"));
         }
         RulesVersion rules = now.state().rules();
         int version = rules.at(now.executed().height());

@@ -1,18 +1,18 @@
 package meridian.node.monitor;
 
-import meridian.protocol.roster.Node;
-import meridian.replica.membership.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import meridian.protocol.committee.Member;
+import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.audit.AuditReport;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.consensus.PeerHealth;
 import meridian.replica.follower.FollowerStatus;
+import meridian.replica.membership.Membership;
 import meridian.replica.membership.SeatReport;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +59,7 @@ public record Observation(
 
     /// Whether the rules would let this standby replace a member that fails.
     boolean couldTakeASeat(Node standby) {
-        return roster().mayHoldSeat(standby)
-                && (membership == null
-                        || !membership.state().hasUsedUpItsEpochs(roster().bank(standby.bank()), membership.executed()));
+        return roster().mayHoldSeat(standby);
     }
 
     /// What heartbeats say of the other members. Empty unless this node votes.

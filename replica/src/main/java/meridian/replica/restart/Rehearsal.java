@@ -112,7 +112,8 @@ public final class Rehearsal {
         }
         reports.all().forEach(this::requireKept);
         Commit last = executed.isEmpty() ? base.commit() : executed.lastEntry().getValue();
-        List<String> members = named.isEmpty() ? reports.defaultMembers(follower.status().roster(), cheatingBanks()) : named;
+        List<String> members =
+                named.isEmpty() ? reports.defaultMembers(follower.status().roster(), cheatingBanks()) : named;
         Bytes act = reports.seating(members).toBytes();
         Commit end = execute(Block.of(
                 epoch(),

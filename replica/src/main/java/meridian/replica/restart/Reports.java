@@ -1,6 +1,5 @@
 package meridian.replica.restart;
 
-import java.util.stream.Stream;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;

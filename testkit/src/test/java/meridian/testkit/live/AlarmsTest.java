@@ -26,7 +26,12 @@ class AlarmsTest {
             run(cluster, "propose", "suspend", "B01", "--out", proposal);
             for (String bank : List.of("B02", "B03", "B04")) run(cluster, "approve", proposal, "--bank", bank);
             run(cluster, "enact", proposal);
-            var key = cluster.files().genesis().roster().requireBank("B02").paymentKeys().getFirst();
+            var key = cluster.files()
+                    .genesis()
+                    .roster()
+                    .requireBank("B02")
+                    .paymentKeys()
+                    .getFirst();
             run(cluster, "bank", "revoke-key", key, "--bank", "B02");
             cluster.kill("core-4");
 
@@ -52,7 +57,8 @@ class AlarmsTest {
     }
 
     private static void run(LiveCluster cluster, Object... words) {
-        var arguments = Stream.concat(Stream.of(words), Stream.of("--dir", cluster.files().dir()));
+        var arguments = Stream.concat(
+                Stream.of(words), Stream.of("--dir", cluster.files().dir()));
         assertEquals(0, Main.run(arguments.map(Object::toString).toArray(String[]::new)));
     }
 }

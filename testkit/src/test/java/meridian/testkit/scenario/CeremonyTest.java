@@ -1,10 +1,10 @@
 package meridian.testkit.scenario;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.Plots.assertServes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -61,10 +61,16 @@ class CeremonyTest {
     @Test
     void aMemberThatAnUncertifiedActHasRestedGetsNoSeat() {
         consortium.runFor(ofSeconds(1));
-        consortium.network().drop(sent -> sent.message().statements().stream()
-                .anyMatch(signed -> signed.statement() instanceof Commit));
+        consortium
+                .network()
+                .drop(sent ->
+                        sent.message().statements().stream().anyMatch(signed -> signed.statement() instanceof Commit));
         String resting = consortium.voters().getLast().name();
-        Plots.enact(consortium, consortium.leader(), new Change.RestNode(resting, true), consortium.roster().banks());
+        Plots.enact(
+                consortium,
+                consortium.leader(),
+                new Change.RestNode(resting, true),
+                consortium.roster().banks());
         consortium.runFor(ofMillis(50));
         consortium.hosts().forEach(Host::kill);
         consortium.network().heal();

@@ -90,7 +90,9 @@ final class Callers {
     /// The receiver is told under the lock, so that it hears of one gateway's comings and goings in order.
     private synchronized void addGateway(Peer.Gateway peer, Lane lane, Connection connection, Channel channel) {
         if (!gateways.containsKey(peer) && sessionsOf(peer.bank()) >= SESSIONS_PER_BANK) {
-            throw new Refusal("too_many_gateways", endpoint.directory().roster().nameOfBank(peer.bank()) + " has " + SESSIONS_PER_BANK + " already");
+            throw new Refusal(
+                    "too_many_gateways",
+                    endpoint.directory().roster().bank(peer.bank()).name() + " has " + SESSIONS_PER_BANK + " already");
         }
         connection.welcome();
         gateways.computeIfAbsent(peer, _ -> new RemoteGateway(endpoint)).attach(lane, connection, channel.eventLoop());

@@ -28,10 +28,12 @@ record Directory(Roster roster) {
         return peer instanceof Peer.Gateway || !isUrgent(peer);
     }
 
+    /// For a peer that it [#lists].
     String nameOf(Peer peer) {
         return switch (peer) {
             case Peer.Node node -> node.name();
-            case Peer.Gateway gateway -> "a gateway of " + roster.nameOfBank(gateway.bank());
+            case Peer.Gateway gateway ->
+                "a gateway of " + roster.bank(gateway.bank()).name();
         };
     }
 
