@@ -30,11 +30,13 @@ final class Balances {
 
     private final Loop loop;
     private final Certificates certificates;
+    private final Floor floor;
     private final Queries queries;
     private final ArrayDeque<Want> gathered = new ArrayDeque<>();
     private int asked;
 
-    Balances(Loop loop, Certificates certificates, Queries queries) {
+    Balances(Loop loop, Certificates certificates, Floor floor, Queries queries) {
+        this.floor = floor;
         this.loop = loop;
         this.certificates = certificates;
         this.queries = queries;
@@ -58,7 +60,7 @@ final class Balances {
 
         var want = new Want(account, minHeight, deadlineNanos, new CompletableFuture<>());
         // A height that may never come must neither hold up the others nor fill their window.
-        if (minHeight > certificates.height()) ask(List.of(want), 0);
+        if (!floor.isReached(minHeight)) ask(List.of(want), 0);
         else gather(want);
         return want.future;
     }
@@ -95,13 +97,13 @@ final class Balances {
 
     private void ask(List<Want> wants, int ofWindow) {
         asked += ofWindow;
-        long floor = certificates.height();
+        long least = certificates.height();
         long deadlineNanos = wants.getFirst().deadlineNanos;
         for (Want want : wants) {
-            floor = Math.max(floor, want.minHeight);
+            least = Math.max(least, want.minHeight);
             if (want.deadlineNanos - deadlineNanos < 0) deadlineNanos = want.deadlineNanos;
         }
-        var question = new Question.Balance(wants.stream().map(Want::account).toList(), floor);
+        var question = new Question.Balance(wants.stream().map(Want::account).toList(), least);
         var _ = queries.ask(
                         question,
                         Nodes.Route.FOLLOWERS,

@@ -31,6 +31,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     final Inbox inbox;
     final Mail mail;
     final Certificates certificates;
+    final Floor floor;
     final Tenure tenure;
     final Reads reads;
     final Balances balances;
@@ -59,13 +60,14 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         mail = new Mail(loop, queries::isOpen, this::receive);
         var proven = new ProvenBatches();
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
+        floor = new Floor(environment, certificates);
         fitness = new Fitness(environment, certificates);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, fitness, queries, proven, this);
         assembler = new Assembler(loop, certificates, tenure::pushed);
         reads = new Reads(environment, certificates, queries, tenure);
-        balances = new Balances(loop, certificates, queries);
+        balances = new Balances(loop, certificates, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven);
-        rosters = new Rosters(environment, certificates, fitness, queries, reads, tenure, this::rosterChanged);
+        rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
     }
@@ -110,7 +112,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
                 return queries.replied(from, reply);
             }
             case ClientMessage.Unavailable(long id) -> queries.declined(from, id);
-            case ClientMessage.Submit _, ClientMessage.Subscribe _, ClientMessage.Query _ -> {}
+            case ClientMessage.Polled report -> floor.reported(from, report);
+            case ClientMessage.Submit _,
+                    ClientMessage.Subscribe _,
+                    ClientMessage.Query _,
+                    ClientMessage.Poll _,
+                    ClientMessage.Relay _,
+                    ClientMessage.Relayed _ -> {}
         }
         return false;
     }
@@ -135,6 +143,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     public void committeeChanged(Committee previous, Committee next) {
         nodes.update(rosters.current(), next);
         forks.follow(certificates.epochs());
+        floor.committeeChanged();
         // Only after the last of a run of handovers, or each would bring the rest again from every member.
         loop.post(() -> {
             if (certificates.epochs().epoch() == next.epoch()) subscribe(nodes.members());
@@ -151,7 +160,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         GatewayState state = tenure.state();
         if (state == status.state()) return;
         status = measure();
-        LOG.log(Level.INFO, "the gateway of bank " + environment.bank() + " is " + state.label());
+        LOG.log(Level.INFO, "the gateway of " + environment.bankName() + " is " + state.label());
         if (state == GatewayState.OPENING) subscribe(nodes.members());
         listener.stateChanged(state);
     }
@@ -171,7 +180,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         if (reason == null) {
             tenure.resume();
         } else if (tenure.isLive()) {
-            LOG.log(Level.ERROR, "the gateway of bank " + environment.bank() + " halts: " + reason);
+            LOG.log(Level.ERROR, "the gateway of " + environment.bankName() + " halts: " + reason);
             tenure.end(GatewayState.HALTED);
             failReads();
         }
@@ -188,6 +197,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     private void failReads() {
         String cause = "the gateway is " + tenure.state().label();
+        floor.failAll(cause);
         receipts.failAll(cause);
         queries.failAll(cause);
         balances.failGathered(cause);
@@ -207,6 +217,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     private void greet(List<Peer.Node> members) {
         subscribe(members);
+        floor.retrySoon();
         tenure.resendTo(members);
     }
 
@@ -223,6 +234,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private void tick() {
         assembler.expire();
         balances.expire();
+        floor.tick();
         tenure.tick();
         rosters.answerBarredCallers();
         status = measure();
@@ -238,6 +250,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
                             gone,
                             new ClientMessage.Subscribe(certificates.epochs().epoch()));
         rosters.poll();
+        if (!floor.isKnown() && tenure.isLive()) {
+            var _ = floor.confirm(loop.nanoTime() + POLL.toNanos());
+        }
     }
 
     private GatewayStatus measure() {

@@ -29,4 +29,9 @@ public record Environment(
         Executor helper,
         Network network,
         GatewayStore store,
-        RandomGenerator random) {}
+        RandomGenerator random) {
+    /// For logs.
+    String bankName() {
+        return roster.hasBank(bank) ? roster.bank(bank).name() : "bank " + bank;
+    }
+}

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 /// Every method may be called from any thread and returns at once. Futures complete on the gateway's loop, so what is
 /// chained to them must be brief and must not block. A write's future never fails: whatever goes wrong is an answer.
 /// A read's fails with [UnavailableException] if nothing could be proven in time. A read holds at `minHeight` or above,
-/// and at or above every height that this gateway has returned.
+/// and at or above every height that this gateway has returned. With a `minHeight` of 0 it also holds at or above all
+/// that any other gateway has, which costs a round trip to the members and fails without a quorum.
 public final class Gateway implements Receiver {
     /// The most operations in one submission.
     public static final int MAX_SUBMISSION = 100_000;
@@ -217,9 +218,8 @@ public final class Gateway implements Receiver {
 
     @Override
     public void receive(Peer from, Message message) {
-        if (!(from instanceof Peer.Node node)) return;
+        if (!(from instanceof Peer.Node node) || !engine.forks.witness().admit(from, message)) return;
         if (message instanceof ClientMessage forClient) engine.mail.offer(node, forClient);
-        engine.forks.witness().receive(from, message);
     }
 
     @Override
@@ -243,7 +243,8 @@ public final class Gateway implements Receiver {
     }
 
     private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
-        return deadline -> engine.reads.onceOpen(deadline, () -> body.at(minHeight, deadline));
+        return deadline -> engine.reads.whileLive(
+                () -> engine.floor.of(minHeight, deadline).thenCompose(floor -> body.at(floor, deadline)));
     }
 
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {

@@ -26,8 +26,8 @@ import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.FeedSection;
 import org.jspecify.annotations.Nullable;
 
-/// Proven reads that never go backwards. Each holds at or above every height that this gateway had seen when it
-/// began.
+/// Proven reads that never go backwards. Each holds at or above the [Floor] that it began with, which comes here as
+/// `minHeight`.
 final class Reads {
     private static final long RETRY_NANOS = 20_000_000;
     private static final int MAX_WAITING = 65_536;
@@ -50,7 +50,7 @@ final class Reads {
     }
 
     <T> CompletableFuture<T> whileLive(Supplier<CompletableFuture<T>> read) {
-        if (tenure.isLive() && tenure.state() != GatewayState.SPARE) return read.get();
+        if (tenure.isLive()) return read.get();
         return failedFuture(
                 new UnavailableException("the gateway is " + tenure.state().label()));
     }

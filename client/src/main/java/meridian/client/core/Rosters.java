@@ -27,6 +27,7 @@ final class Rosters {
     private final int bank;
     private final Loop loop;
     private final Certificates certificates;
+    private final Floor floor;
     private final Fitness fitness;
     private final Queries queries;
     private final Reads reads;
@@ -41,6 +42,7 @@ final class Rosters {
     Rosters(
             Environment environment,
             Certificates certificates,
+            Floor floor,
             Fitness fitness,
             Queries queries,
             Reads reads,
@@ -49,6 +51,7 @@ final class Rosters {
         this.bank = environment.bank();
         this.loop = environment.loop();
         this.certificates = certificates;
+        this.floor = floor;
         this.fitness = fitness;
         this.queries = queries;
         this.reads = reads;
@@ -81,7 +84,8 @@ final class Rosters {
         if (barred.isEmpty()) return;
         looking = true;
         long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
-        var _ = reads.head(0, Nodes.Route.MEMBERS, deadlineNanos)
+        var _ = floor.confirm(deadlineNanos)
+                .thenCompose(height -> reads.head(height, route(), deadlineNanos))
                 .thenCompose(this::refreshIfChanged)
                 .whenComplete((roster, _) -> {
                     looking = false;

@@ -244,7 +244,7 @@ final class Tenure implements BankChain.Listener {
             listener.failed(cause);
             return;
         }
-        LOG.log(Level.WARNING, "bank " + environment.bank() + " rebuilds its index of ids: " + cause.getMessage());
+        LOG.log(Level.WARNING, environment.bankName() + " rebuilds its index of ids: " + cause.getMessage());
         chain.clear();
         if (state == WRITING || state == OPENING) enter(OPENING);
     }

@@ -10,6 +10,7 @@ import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writer;
@@ -24,7 +25,11 @@ public sealed interface ClientMessage extends Message {
             .with(5, Epochs.class, in -> new Epochs(readHandovers(in)))
             .with(6, Query.class, in -> new Query(in.u64(), in.u64(), Question.VARIANTS.read(in)))
             .with(7, Reply.class, Reply::read)
-            .with(8, Unavailable.class, in -> new Unavailable(in.u64()));
+            .with(8, Unavailable.class, in -> new Unavailable(in.u64()))
+            .with(9, Poll.class, in -> new Poll(in.u64()))
+            .with(10, Polled.class, in -> new Polled(in.u64(), in.u64(), in.u64()))
+            .with(11, Relay.class, in -> new Relay(in.u64(), new Bytes(in.bytes(Relay.MAX_BYTES))))
+            .with(12, Relayed.class, in -> new Relayed(in.u64(), in.bool()));
 
     /// A gateway's batch, sent to every member.
     record Submit(Batch batch) implements ClientMessage {
@@ -156,6 +161,65 @@ public sealed interface ClientMessage extends Message {
         @Override
         public void write(Writer out) {
             out.u64(id);
+        }
+    }
+
+    /// Asks a member how far it has come, for a read that must not hold below any certificate.
+    record Poll(long number) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.QUERIES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number);
+        }
+    }
+
+    /// The member's word that it has signed, in all its lives, no result of this epoch above this height and none that
+    /// ends the epoch.
+    record Polled(long number, long epoch, long height) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.QUERIES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number).u64(epoch).u64(height);
+        }
+    }
+
+    /// A signed letter between two gateways of one bank, which a member passes on unread to all of them but the sender.
+    ///
+    /// @param number asks the member for a [Relayed], unless it is zero
+    record Relay(long number, Bytes letter) implements ClientMessage {
+        public static final int MAX_BYTES = 512 << 10;
+
+        @Override
+        public Lane lane() {
+            return Lane.DATA;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number).bytes(letter.array());
+        }
+    }
+
+    /// The member has passed a [Relay] on.
+    ///
+    /// @param toWriter another gateway of the bank is subscribed there, as only one that writes or opens is
+    record Relayed(long number, boolean toWriter) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.DATA;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number).bool(toWriter);
         }
     }
 

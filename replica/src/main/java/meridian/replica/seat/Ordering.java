@@ -120,7 +120,7 @@ public final class Ordering implements Part {
         switch (message) {
             case ClientMessage.Submit(var batch)
             when from instanceof Peer.Gateway gateway -> intake.submit(gateway, batch);
-            case ClientMessage.Subscribe _ when from instanceof Peer.Gateway gateway -> feed.subscribe(gateway);
+            case ClientMessage other when from instanceof Peer.Gateway gateway -> feed.receive(gateway, other);
             case ConsensusMessage consensus when from instanceof Peer.Node node -> intake.receive(node, consensus);
             default -> {}
         }
@@ -128,6 +128,7 @@ public final class Ordering implements Part {
 
     @Override
     public void disconnected(Peer peer) {
+        if (peer instanceof Peer.Gateway gateway) feed.disconnected(gateway);
         if (!(peer instanceof Peer.Node node)) return;
         intake.afterMessagesOf(node, () -> {
             around.health().disconnected(node);

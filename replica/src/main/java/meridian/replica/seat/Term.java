@@ -16,6 +16,7 @@ import meridian.protocol.vote.Commit;
 import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Seat;
 import meridian.replica.consensus.Waste;
+import meridian.replica.signing.Decision;
 import meridian.replica.signing.SigningGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class Term {
     private final ResultFeed feed;
     private final Consensus consensus;
     private final Certifier certifier;
+
+    /// An earlier life may have signed any result up to here.
+    private final long signableBefore;
 
     /// Everything up to `standing` is certified.
     Term(
@@ -43,6 +47,9 @@ final class Term {
         this.execution = execution;
         this.feed = feed;
         around.health().watch(seat.others());
+        Decision decided = guard.decided();
+        signableBefore = decided == null ? 0 : decided.height();
+        tellReach(standing.commit());
         certifier = new Certifier(seat, guard, standing.height(), this::gathered);
         consensus = new Consensus(
                 around,
@@ -84,7 +91,13 @@ final class Term {
         Commit commit = standing.commit();
         if (commit.epoch() != seat.epoch()) return;
         consensus.executed(standing.asRoot(), block, waste);
+        tellReach(commit);
         if (consensus.hasDecided(commit.block())) certifier.sign(commit, signed -> feed.push(signed, results));
+    }
+
+    private void tellReach(Commit executed) {
+        if (executed.epoch() == seat.epoch() && executed.endsEpoch()) feed.reached(seat.epoch() + 1, executed.height());
+        else if (executed.height() >= signableBefore) feed.reached(seat.epoch(), executed.height());
     }
 
     private void gathered(Certificate<Commit> certificate) {

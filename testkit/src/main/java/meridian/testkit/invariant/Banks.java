@@ -29,6 +29,7 @@ public final class Banks {
     private final Checker checker;
     private final Map<Integer, BankRecord> records = new HashMap<>();
     private final Map<String, Long> highestReturned = new HashMap<>();
+    private final Map<Integer, Long> highestOfBank = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 
     Banks(Checker checker) {
@@ -53,7 +54,7 @@ public final class Banks {
         return answer -> {
             if (!isPromised(bank)) return;
             recordOf(bank).answered(attempt, answer, checker.certifiedHeight());
-            returned(gateway, answer.height());
+            returned(bank, gateway, answer.height());
         };
     }
 
@@ -68,7 +69,7 @@ public final class Banks {
     }
 
     public Read beginRead(int bank, String gateway, long minHeight) {
-        long floor = minHeight;
+        long floor = minHeight > 0 ? minHeight : highestOfBank.getOrDefault(bank, 0L);
         return new Read(bank, gateway, Math.max(floor, highestReturned.getOrDefault(gateway, 0L)));
     }
 
@@ -76,8 +77,9 @@ public final class Banks {
         if (isPromised(bank)) recordOf(bank).executed(placement);
     }
 
-    private void returned(String gateway, long height) {
+    private void returned(int bank, String gateway, long height) {
         highestReturned.merge(gateway, height, Math::max);
+        highestOfBank.merge(bank, height, Math::max);
     }
 
     private boolean isPromised(int bank) {
@@ -154,7 +156,7 @@ public final class Banks {
             READS_NEVER_GO_BACK.require(
                     height <= checker.certifiedHeight(),
                     () -> gateway + " read at " + height + ", which is not certified");
-            returned(gateway, height);
+            returned(bank, gateway, height);
         }
     }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import meridian.client.ClientSettings;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.ImpatientCallers;
@@ -24,6 +26,7 @@ import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +140,43 @@ class TrueAnswersTest {
             assertFalse(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
             assertTrue(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
         }
+    }
+
+    @Test
+    void aWokenWriterNeverReadsBelowWhatItsSpareHasReturned() {
+        SimGateway spare = bank.addSpare();
+        var balances = new ArrayList<ClientMessage.Reply>();
+        consortium.network().alter(envelope -> {
+            if (!envelope.isTo(writer) || !(envelope.message() instanceof ClientMessage.Reply reply))
+                return List.of(envelope.message());
+            if (!(reply.finding() instanceof Finding.Balance)) return List.of();
+            balances.add(reply);
+            var old = balances.getFirst();
+            return List.of(new ClientMessage.Reply(reply.id(), old.handovers(), old.anchor(), old.finding()), reply);
+        });
+        consortium.network().drop(envelope -> envelope.carries(ClientMessage.Certified.class));
+        consortium.network().drop(envelope -> envelope.isTo(writer) && envelope.carries(ClientMessage.Executed.class));
+        await(writer.balance(alice.id(), 0));
+        writer.pause();
+        bank.switchTo(spare);
+        long paidAt = consortium.awaitCertificate(alice.pay(bob, 10)).answer().height();
+
+        writer.resume();
+        assertTrue(await(writer.balance(alice.id(), 0)).height() >= paidAt);
+    }
+
+    @Test
+    void withoutAQuorumAReadIsUnavailableUnlessItBringsItsOwnFloor() {
+        long paidAt = consortium.awaitCertificate(alice.pay(bob, 10)).answer().height();
+        consortium.runFor(ofSeconds(1));
+        consortium.voters().subList(0, 2).forEach(SimNode::kill);
+
+        var unconfirmed = writer.balance(alice.id(), 0);
+        consortium.await("the read to end", unconfirmed::isDone);
+        assertTrue(unconfirmed.isCompletedExceptionally());
+        assertEquals(
+                990,
+                await(writer.balance(alice.id(), paidAt)).state().orElseThrow().balance());
     }
 
     /// Fills the gateway's window and queue, and returns what empties them.

@@ -1,0 +1,193 @@
+package meridian.client.core;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import meridian.client.UnavailableException;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.port.Loop;
+import meridian.protocol.port.Network;
+
+/// The height below which a read may not hold. Another gateway may have returned any certified height, so the members
+/// are polled for the highest that each may have signed.
+///
+/// Any 2f+1 of them include an honest signer of every certificate, so the highest of their reports is at or above all
+/// that was certified when the poll was sent. That rests on no clock, and not on which gateway writes. A liar may
+/// report a height that never comes, so one counts only once it is certified or f+1 members have reached it.
+final class Floor {
+    /// While a poll is unanswered, reads gather for this long to share the next.
+    private static final long GATHERING_NANOS = 5_000_000;
+
+    private static final int MAX_ROUNDS = 32;
+    private static final int MAX_WAITING = 65_536;
+    private static final long UNKNOWN = -1;
+
+    private record Waiter(long deadlineNanos, CompletableFuture<Long> floor) {}
+
+    /// @param reports each member's first since this poll, which is its lowest
+    private record Round(long number, Map<String, Long> reports, List<Waiter> waiters) {}
+
+    private final Loop loop;
+    private final Network network;
+    private final Certificates certificates;
+    private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+    private final Map<String, Long> latestReports = new HashMap<>();
+    private final Backoff silence = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
+    private List<Waiter> gathered = new ArrayList<>();
+    private int waiting;
+    private long lastNumber;
+    private long nextPollNanos;
+    private boolean pollPlanned;
+    private long ofEarlierLives = UNKNOWN;
+    private long highestConfirmed;
+    private long highestReturned;
+
+    Floor(Environment environment, Certificates certificates) {
+        this.loop = environment.loop();
+        this.network = environment.network();
+        this.certificates = certificates;
+        // An answer to an earlier life's poll must not pass for one to this life's.
+        lastNumber = environment.random().nextLong(1L << 62);
+        nextPollNanos = loop.nanoTime();
+    }
+
+    /// The floor of a read that begins now. A caller who gives `minHeight` knows its bank's, so the members are asked
+    /// only once in a life, for what this gateway returned before.
+    CompletableFuture<Long> of(long minHeight, long deadlineNanos) {
+        if (minHeight > 0 && isKnown()) return completedFuture(Math.max(minHeight, ofThisGateway()));
+        return confirm(deadlineNanos).thenApply(confirmed -> Math.max(confirmed, Math.max(minHeight, ofThisGateway())));
+    }
+
+    /// Whether any poll of this life has been answered.
+    boolean isKnown() {
+        return ofEarlierLives != UNKNOWN;
+    }
+
+    /// Whether the ledger is at this height or an honest member has reached it.
+    boolean isReached(long height) {
+        return height <= Math.max(highestConfirmed, ofThisGateway());
+    }
+
+    /// A caller was given this height on other grounds than a certificate that [Certificates] holds.
+    void returned(long height) {
+        highestReturned = Math.max(highestReturned, height);
+    }
+
+    /// A height at or above every one that is certified now.
+    CompletableFuture<Long> confirm(long deadlineNanos) {
+        if (waiting >= MAX_WAITING) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
+        var waiter = new Waiter(deadlineNanos, new CompletableFuture<>());
+        gathered.add(waiter);
+        waiting++;
+        if (rounds.size() < MAX_ROUNDS) planPoll();
+        return waiter.floor;
+    }
+
+    void reported(Peer.Node from, ClientMessage.Polled report) {
+        Committee committee = certificates.epochs().current();
+        boolean counts = report.epoch() == committee.epoch() && committee.seatOf(from.name()) != Committee.NO_SEAT;
+        if (!counts || report.number() > lastNumber) return;
+        latestReports.put(from.name(), report.height());
+        for (Round round : rounds) {
+            boolean isNews =
+                    round.number <= report.number() && round.reports.putIfAbsent(from.name(), report.height()) == null;
+            // If these are all who answer, only their next reports can vouch for the highest.
+            if (isNews && round.reports.size() == committee.quorum()) planPoll();
+        }
+        settle();
+    }
+
+    /// Reports are about one epoch.
+    void committeeChanged() {
+        latestReports.clear();
+        rounds.forEach(round -> round.reports.clear());
+        if (waiting > 0) planPoll();
+    }
+
+    /// Members have come back.
+    void retrySoon() {
+        silence.reset();
+        nextPollNanos = loop.nanoTime();
+    }
+
+    void tick() {
+        if (waiting == 0) return;
+        settle();
+        long now = loop.nanoTime();
+        fail(waiter -> waiter.deadlineNanos - now <= 0, "no quorum confirmed the bank's height; pass min_height");
+        if (waiting > 0 && now - nextPollNanos >= 0) {
+            poll();
+            nextPollNanos = now + silence.failed();
+        }
+    }
+
+    void failAll(String cause) {
+        fail(_ -> true, cause);
+    }
+
+    private long ofThisGateway() {
+        return Math.max(certificates.height(), Math.max(ofEarlierLives, highestReturned));
+    }
+
+    private void planPoll() {
+        if (pollPlanned) return;
+        pollPlanned = true;
+        boolean isUrgent = rounds.isEmpty();
+        Runnable task = () -> {
+            pollPlanned = false;
+            if (waiting > 0) poll();
+        };
+        if (isUrgent) loop.post(task);
+        else loop.after(GATHERING_NANOS, task);
+    }
+
+    private void poll() {
+        lastNumber++;
+        if (!gathered.isEmpty()) {
+            if (rounds.isEmpty()) nextPollNanos = loop.nanoTime() + silence.failed();
+            // A later poll serves an earlier read as well.
+            if (rounds.size() == MAX_ROUNDS) gathered.addAll(0, rounds.removeLast().waiters);
+            rounds.add(new Round(lastNumber, new HashMap<>(), gathered));
+            gathered = new ArrayList<>();
+        }
+        network.broadcast(Nodes.peersOf(certificates.epochs().current()), new ClientMessage.Poll(lastNumber));
+    }
+
+    private void settle() {
+        Committee committee = certificates.epochs().current();
+        while (!rounds.isEmpty() && rounds.element().reports.size() >= committee.quorum()) {
+            long height = sorted(rounds.element().reports)[committee.quorum() - 1];
+            long vouched = sorted(latestReports)[latestReports.size() - 1 - committee.faults()];
+            if (height > Math.max(vouched, certificates.height())) return;
+            List<Waiter> waiters = rounds.remove().waiters;
+            waiting -= waiters.size();
+            if (!isKnown()) ofEarlierLives = height;
+            highestConfirmed = Math.max(highestConfirmed, height);
+            silence.reset();
+            waiters.forEach(waiter -> waiter.floor.complete(height));
+            if (!gathered.isEmpty()) planPoll();
+        }
+    }
+
+    private static long[] sorted(Map<String, Long> reports) {
+        return reports.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    }
+
+    private void fail(Predicate<Waiter> which, String cause) {
+        var failed = new ArrayList<Waiter>();
+        gathered.removeIf(waiter -> which.test(waiter) && failed.add(waiter));
+        rounds.forEach(round -> round.waiters.removeIf(waiter -> which.test(waiter) && failed.add(waiter)));
+        rounds.removeIf(round -> round.waiters.isEmpty());
+        waiting -= failed.size();
+        failed.forEach(waiter -> waiter.floor.completeExceptionally(new UnavailableException(cause)));
+    }
+}
