@@ -19,7 +19,7 @@ OPENING_CENTS = 100_000_000
 PORTS_PER_BANK = 10
 PATIENCE_S = 120
 # A bank's folder takes the machine to be its own, and here they all share one.
-SHARE = "-Xms768m -Xmx768m -XX:ActiveProcessorCount=4"
+SHARE = "-Xms768m -Xmx2g -XX:ActiveProcessorCount=4"
 
 
 def options(description):

@@ -6,7 +6,7 @@ SEED_BYTES = 32
 
 def secrets(cluster: Cluster) -> dict[str, str]:
     """Every token and private key in use, with the file that holds it."""
-    names = ("identity.key", "payment.key", "gateway.key", "governance.key", "*token")
+    names = ("identity.key", "payment.key", "gateway.key", "governance.key", "treasury.key", "*token")
     found = {file.read_text().split()[-1]: str(file) for name in names for file in cluster.layout.rglob(name)}
     for node in cluster.of_kind("core", "standby"):
         key = node.data / "signing" / "voting.key"

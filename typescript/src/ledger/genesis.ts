@@ -33,6 +33,7 @@ const bankSchema = z.strictObject({
   payment_key: key,
   gateway_key: key,
   governance_key: key,
+  treasury_key: key.optional(),
   nodes: z.array(nodeSchema),
 });
 
@@ -89,9 +90,11 @@ function encodeGenesis({ currency, decimals, opening, parameters, banks }: z.out
 }
 
 function encodeBank(bank: z.output<typeof bankSchema>): Buffer {
-  const bic = optional(bank.bic === undefined ? undefined : text(bank.bic));
+  const treasury = bank.treasury_key ? [bank.treasury_key] : [];
+  const bic = bank.bic === undefined ? [] : [text(bank.bic)];
+  const flags = unsigned(1, bic.length + 2 * treasury.length);
   const keys = [bank.payment_key, bank.gateway_key, bank.governance_key];
-  return join(text(bank.name), bic, ...keys, list(bank.nodes, encodeNode));
+  return join(text(bank.name), flags, ...treasury, ...bic, ...keys, list(bank.nodes, encodeNode));
 }
 
 function encodeNode(node: z.output<typeof nodeSchema>): Buffer {

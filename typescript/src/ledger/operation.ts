@@ -18,12 +18,15 @@ export type Operation = { id: string } & (
   | { kind: "cancel" }
   | { kind: "open" | "freeze" | "unfreeze" | "close"; account: string }
   | ({ kind: "hold"; expires_ms: bigint; reference?: string } & Payment)
-  | ({ kind: "post_hold" | "void_hold"; hold: string } & Payment)
+  | ({ kind: "post_hold" | "void_hold"; hold: string; reference?: string } & Payment)
   | {
       kind: "approve_issue" | "approve_redeem" | "issue" | "redeem";
       account: string;
       amount: string;
       reference: string;
+      /** With `signature`, in an approval that a treasury key signed. */
+      expires_ms?: bigint;
+      signature?: string;
     }
   | { kind: "close_day"; day: bigint }
 );
@@ -58,10 +61,13 @@ export function readOperation(r: Reader, bank: number, spelling: Spelling): Oper
       return { kind, id, from: own(), to: other(), amount: amount(), expires_ms: r.u64(), ...anyReference() };
     case "post_hold":
     case "void_hold":
-      return { kind, id, to: own(), from: other(), amount: amount(), hold: readId(r) };
+      return { kind, id, to: own(), from: other(), amount: amount(), hold: readId(r), ...anyReference() };
     case "approve_issue":
-    case "approve_redeem":
-      return { kind, id, account: other(), amount: amount(), reference: reference() };
+    case "approve_redeem": {
+      const terms = { kind, id, account: other(), amount: amount() };
+      const consent = head & DEADLINE ? { expires_ms: r.u64(), signature: r.signature().toString("hex") } : {};
+      return { ...terms, ...consent, reference: reference() };
+    }
     case "issue":
     case "redeem":
       return { kind, id, account: own(), amount: amount(), reference: reference() };

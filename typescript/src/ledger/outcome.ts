@@ -25,6 +25,9 @@ const OUTCOMES = [
   "not_approved",
   "reference_used",
   "wrong_day",
+  "not_signed",
+  "own_account",
+  "expiry_too_far",
 ] as const;
 
 export type Outcome =

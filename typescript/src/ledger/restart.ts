@@ -15,8 +15,14 @@ const readBank = (r: Reader) => ({
   gatewayKeys: r.list(() => r.key()),
   governanceKey: r.key(),
   suspended: r.flag(),
-  barred: r.flag(),
+  ...readStanding(r),
 });
+
+function readStanding(r: Reader) {
+  const flags = r.u8();
+  check(flags <= 3, "unknown flags of a bank");
+  return { barred: (flags & 1) !== 0, treasuryKey: flags & 2 ? r.key() : undefined };
+}
 
 const readNode = (r: Reader) => ({
   name: r.text(),

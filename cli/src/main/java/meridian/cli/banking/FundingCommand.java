@@ -1,14 +1,23 @@
 package meridian.cli.banking;
 
+import static java.time.temporal.ChronoUnit.DAYS;
+
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
+import meridian.cli.Terminal;
 import meridian.cli.banking.Sending.Request;
+import meridian.cli.consortium.OwnBank;
 import meridian.cli.csv.Spellings;
+import meridian.protocol.operation.Amount;
+import meridian.protocol.operation.Consent;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,37 +47,77 @@ public final class FundingCommand extends CommandGroup {
     static final class Approvers {
         @Option(names = "--bank", paramLabel = "BANK", required = true, split = ",", description = "Who approves.")
         List<String> banks = List.of();
+
+        @Option(
+                names = "--until",
+                paramLabel = "TIME",
+                description = "When the approval lapses, if sooner than in 7 days.")
+        @Nullable
+        Instant until;
+
+        @Option(names = "--print", description = "Only print the signed operations, to send over HTTP from elsewhere.")
+        boolean onlyPrints;
+
+        /// The default changes only at midnight, so that repeating the command with its id sends the same bytes.
+        long expiresMs() {
+            Instant end =
+                    until != null ? until : Instant.now().truncatedTo(DAYS).plus(8, DAYS);
+            return end.toEpochMilli();
+        }
     }
 
-    @Command(name = "approve-issue", description = "Approve an issue on exactly these terms.")
+    @Command(name = "approve-issue", description = "Approve an issue on exactly these terms, with the treasury key.")
     void approveIssue(@Mixin Sending sending, @Mixin Terms terms, @Mixin Approvers approvers)
             throws IOException, InterruptedException {
-        send(Kind.APPROVE_ISSUE, sending, terms, approvers.banks);
+        approve(Kind.APPROVE_ISSUE, sending, terms, approvers);
     }
 
-    @Command(name = "approve-redeem", description = "Approve a redemption on exactly these terms.")
+    @Command(
+            name = "approve-redeem",
+            description = "Approve a redemption on exactly these terms, with the treasury key.")
     void approveRedeem(@Mixin Sending sending, @Mixin Terms terms, @Mixin Approvers approvers)
             throws IOException, InterruptedException {
-        send(Kind.APPROVE_REDEEM, sending, terms, approvers.banks);
+        approve(Kind.APPROVE_REDEEM, sending, terms, approvers);
     }
 
     @Command(name = "issue", description = "Credit approved new money to one of your accounts.")
     void issue(@Mixin Sending sending, @Mixin Terms terms) throws IOException, InterruptedException {
-        send(Kind.ISSUE, sending, terms, List.of(Spellings.bankOf(sending.account(terms.account))));
+        settle(Kind.ISSUE, sending, terms);
     }
 
     @Command(name = "redeem", description = "Take approved money off the ledger from one of your accounts.")
     void redeem(@Mixin Sending sending, @Mixin Terms terms) throws IOException, InterruptedException {
-        send(Kind.REDEEM, sending, terms, List.of(Spellings.bankOf(sending.account(terms.account))));
+        settle(Kind.REDEEM, sending, terms);
     }
 
     /// Ids belong to their bank, so all the approvers can use the command's.
-    private static void send(Kind kind, Sending sending, Terms terms, List<String> banks)
+    private static void approve(Kind kind, Sending sending, Terms terms, Approvers approvers)
             throws IOException, InterruptedException {
-        ObjectNode json = sending.operation(kind)
+        long amount = Amount.parse(terms.amount, sending.spellings().decimals());
+        var signed = new Consent.Terms(
+                kind, sending.account(terms.account), amount, new Reference(terms.reference), approvers.expiresMs());
+        var requests = new ArrayList<Request>();
+        for (String bank : approvers.banks) {
+            OwnBank own = OwnBank.of(sending.dir.open(), bank);
+            Consent consent = signed.signedBy(own.treasuryKey(), own.domain());
+            ObjectNode json = operation(kind, sending, terms)
+                    .put("expires_ms", consent.expiresMs())
+                    .put("signature", consent.signature().toString());
+            requests.add(new Request(bank, bank, json));
+        }
+        if (!approvers.onlyPrints) sending.send(requests.stream());
+        else for (Request request : requests) Terminal.out().println(request.json());
+    }
+
+    private static void settle(Kind kind, Sending sending, Terms terms) throws IOException, InterruptedException {
+        String bank = Spellings.bankOf(sending.account(terms.account));
+        sending.send(bank, bank, operation(kind, sending, terms));
+    }
+
+    private static ObjectNode operation(Kind kind, Sending sending, Terms terms) throws IOException {
+        return sending.operation(kind)
                 .put("account", sending.account(terms.account))
                 .put("amount", sending.amount(terms.amount))
                 .put("reference", new Reference(terms.reference).hex());
-        sending.send(banks.stream().map(bank -> new Request(bank, bank, json)));
     }
 }

@@ -35,10 +35,16 @@ public final class HoldCommand extends CommandGroup {
         }
     }
 
-    /// The `--hold` option, as a picocli `@Mixin`.
+    /// The options of a decision, as a picocli `@Mixin`.
     static final class Hold {
         @Option(names = "--hold", paramLabel = "UUID", required = true, description = "The id that placed the hold.")
         String id = "";
+
+        @Option(
+                names = "--reference",
+                paramLabel = "HEX",
+                description = "The hold's, so that the receipt shows it too.")
+        String reference = "";
     }
 
     @Command(name = "place", description = "Reserve money in one of your accounts.")
@@ -49,7 +55,7 @@ public final class HoldCommand extends CommandGroup {
                             names = "--until",
                             paramLabel = "TIME",
                             required = true,
-                            description = "Such as 2027-01-05T17:00:00Z.")
+                            description = "Such as 2027-01-05T17:00:00Z, by default within 31 days.")
                     Instant until,
             @Option(names = "--reference", paramLabel = "HEX", defaultValue = "", description = "Up to 32 bytes.")
                     String reference)
@@ -75,7 +81,8 @@ public final class HoldCommand extends CommandGroup {
     private static void decide(Kind kind, Sending sending, Terms terms, Hold hold)
             throws IOException, InterruptedException {
         ObjectNode json = terms.addTo(sending.operation(kind), sending)
-                .put("hold", Spellings.id(hold.id).toString());
+                .put("hold", Spellings.id(hold.id).toString())
+                .put("reference", new Reference(hold.reference).hex());
         String payee = sending.account(terms.to);
         sending.send(Spellings.bankOf(payee), payee, json);
     }

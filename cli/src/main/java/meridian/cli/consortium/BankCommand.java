@@ -29,14 +29,15 @@ public final class BankCommand extends CommandGroup {
                             description =
                                     "Leave the old key in force, until a spare gateway in another folder has the new one.")
                     boolean keepsOld,
-            @Parameters(paramLabel = "KIND", description = "payment, gateway or governance") Change.KeyKind kind)
+            @Parameters(paramLabel = "KIND", description = "payment, gateway, treasury or governance")
+                    Change.KeyKind kind)
             throws IOException, InterruptedException {
         new KeyRotation(bank.open()).rotate(kind, keepsOld);
     }
 
     @Command(
             name = "revoke-key",
-            description = "Revoke a payment or gateway key at once. 'meridian roster banks' lists them.")
+            description = "Revoke a payment, gateway or treasury key at once. 'meridian roster banks' lists them.")
     void revokeKey(@Mixin BankOption bank, @Parameters(paramLabel = "PUBLIC_KEY") String key)
             throws IOException, InterruptedException {
         OwnBank own = bank.open();

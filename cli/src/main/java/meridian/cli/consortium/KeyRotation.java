@@ -5,6 +5,7 @@ import java.net.ConnectException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.BankTokens;
@@ -20,7 +21,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.roster.Bank;
 import meridian.transport.process.KeyFile;
 
-/// Replaces a bank's payment, gateway or governance key.
+/// Replaces a bank's payment, gateway, treasury or governance key.
 final class KeyRotation {
     private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(30);
 
@@ -36,8 +37,8 @@ final class KeyRotation {
     ///
     /// @param keepsOld whether it stays in force even then, for a gateway that this folder does not know
     void rotate(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
-        boolean isGovernance = kind == Change.KeyKind.GOVERNANCE;
-        if (keepsOld && isGovernance) throw new CommandFailure("a bank has one governance key, so none can be kept");
+        boolean isOnlyOne = kind == Change.KeyKind.GOVERNANCE || kind == Change.KeyKind.TREASURY;
+        if (keepsOld && isOnlyOne) throw new CommandFailure("a bank has one key of that kind, so none can be kept");
         if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
         Signer fresh = key.next();
@@ -47,7 +48,7 @@ final class KeyRotation {
             own.enact(new Change.AddKey(own.name(), kind, ProvenKey.of(fresh, own.name(), own.domain())));
         }
         key.adopt();
-        if (!isGovernance) retireAllBut(fresh.key(), kind, keepsOld);
+        if (!isOnlyOne) retireAllBut(fresh.key(), kind, keepsOld);
     }
 
     private List<PublicKey> inForce(Change.KeyKind kind) throws IOException {
@@ -56,6 +57,7 @@ final class KeyRotation {
             case PAYMENT -> bank.paymentKeys();
             case GATEWAY -> bank.gatewayKeys();
             case GOVERNANCE -> List.of(bank.governanceKey());
+            case TREASURY -> Stream.ofNullable(bank.treasuryKey()).toList();
         };
     }
 

@@ -1,6 +1,7 @@
 package meridian.cli.consortium;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Approval;
@@ -63,6 +65,14 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
 
     public Approval approve(Signable subject) {
         return Approval.of(subject, name, KeyFile.read(keyFile(Change.KeyKind.GOVERNANCE)), domain);
+    }
+
+    /// The key that approves money entering or leaving. No server reads it.
+    public Signer treasuryKey() {
+        Path file = keyFile(Change.KeyKind.TREASURY);
+        if (Files.exists(file)) return KeyFile.read(file);
+        throw new CommandFailure(file + " is missing; if " + name
+                + " has no treasury key, 'meridian bank rotate-key treasury' makes one");
     }
 
     /// Signs a change that this bank may make alone, and returns once it has taken effect.

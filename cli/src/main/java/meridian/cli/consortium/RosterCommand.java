@@ -29,7 +29,15 @@ public final class RosterCommand extends CommandGroup {
     void banks(@Mixin ClusterOption dir) throws IOException {
         Roster roster = OwnNodes.stateOf(dir.open()).roster();
         var csv = new CsvOutput(
-                Terminal.out(), "bank", "bic", "suspended", "barred", "payment_keys", "gateway_keys", "governance_key");
+                Terminal.out(),
+                "bank",
+                "bic",
+                "suspended",
+                "barred",
+                "payment_keys",
+                "gateway_keys",
+                "governance_key",
+                "treasury_key");
         for (Bank bank : roster.banks()) {
             csv.row(
                     bank.name(),
@@ -38,7 +46,8 @@ public final class RosterCommand extends CommandGroup {
                     bank.barred(),
                     spaced(bank.paymentKeys()),
                     spaced(bank.gatewayKeys()),
-                    bank.governanceKey());
+                    bank.governanceKey(),
+                    bank.treasuryKey());
         }
     }
 

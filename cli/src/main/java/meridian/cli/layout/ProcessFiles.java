@@ -43,6 +43,7 @@ final class ProcessFiles {
     private static final String IDENTITY_KEY = "identity.key";
     private static final String PAYMENT_KEY = "payment.key";
     private static final String GATEWAY_KEY = "gateway.key";
+    private static final String TREASURY_KEY = "treasury.key";
     private static final String GOVERNANCE_KEY = "governance.key";
     private static final String TOKEN = "token";
     private static final String DATA = "data";
@@ -70,6 +71,7 @@ final class ProcessFiles {
         KeyFile.write(folder.resolve(PAYMENT_KEY), secrets.paymentSeed());
         KeyFile.write(folder.resolve(GATEWAY_KEY), secrets.gatewaySeed());
         KeyFile.write(folder.resolve(GOVERNANCE_KEY), secrets.governanceSeed());
+        KeyFile.write(folder.resolve(TREASURY_KEY), secrets.treasurySeed());
         secrets.identitySeeds().forEach((node, seed) -> KeyFile.write(dir.resolve(node, IDENTITY_KEY), seed));
         return secrets.description();
     }

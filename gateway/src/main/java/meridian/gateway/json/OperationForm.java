@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Consent;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /// Any kind of operation in JSON, spelled as its receipt spells it.
 public final class OperationForm {
@@ -24,7 +28,8 @@ public final class OperationForm {
             "account",
             "expires_ms",
             "hold",
-            "day");
+            "day",
+            "signature");
 
     public static final OrderForm ANY = new OrderForm(FIELDS, OperationForm::read);
 
@@ -69,8 +74,9 @@ public final class OperationForm {
             case CANCEL -> List.of();
             case OPEN, FREEZE, UNFREEZE, CLOSE -> List.of("account");
             case HOLD -> List.of("from", "to", "amount", "expires_ms", "reference");
-            case POST_HOLD, VOID_HOLD -> List.of("hold", "from", "to", "amount");
-            case APPROVE_ISSUE, APPROVE_REDEEM, ISSUE, REDEEM -> List.of("account", "amount", "reference");
+            case POST_HOLD, VOID_HOLD -> List.of("hold", "from", "to", "amount", "reference");
+            case APPROVE_ISSUE, APPROVE_REDEEM -> List.of("account", "amount", "reference", "expires_ms", "signature");
+            case ISSUE, REDEEM -> List.of("account", "amount", "reference");
             case CLOSE_DAY -> List.of("day");
         };
     }
@@ -92,12 +98,24 @@ public final class OperationForm {
                 Vocabulary.id(fields.text("hold")),
                 words.account(fields.text("from")),
                 words.ownAccount(fields.text("to")),
-                words.amount(fields.text("amount")));
+                words.amount(fields.text("amount")),
+                OrderForm.reference(fields));
     }
 
     private static Operation funding(Kind kind, UUID id, AccountId account, Fields fields, Vocabulary words) {
         Reference reference = OrderForm.reference(fields);
         if (reference.isEmpty()) throw new Invalid("missing_field", "'reference' must name the outside settlement");
-        return new Operation.Funding(kind, id, account, words.amount(fields.text("amount")), reference);
+        return new Operation.Funding(
+                kind, id, account, words.amount(fields.text("amount")), reference, consent(fields));
+    }
+
+    /// The ledger decides whether an approval needs one, since version 1 of its rules does not.
+    private static @Nullable Consent consent(Fields fields) {
+        if (!fields.has("signature") && !fields.has("expires_ms")) return null;
+        try {
+            return new Consent(fields.number("expires_ms"), Signature.fromHex(fields.text("signature")));
+        } catch (MalformedException _) {
+            throw new Invalid("invalid_signature", "'signature' is 64 bytes in hexadecimal");
+        }
     }
 }

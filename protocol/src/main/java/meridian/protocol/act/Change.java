@@ -36,7 +36,8 @@ public sealed interface Change extends Writable {
     enum KeyKind {
         PAYMENT,
         GATEWAY,
-        GOVERNANCE
+        GOVERNANCE,
+        TREASURY
     }
 
     /// The change in plain words, for those who are asked to approve it.
@@ -171,7 +172,7 @@ public sealed interface Change extends Writable {
         }
     }
 
-    /// A payment or gateway key comes into force beside the present one. A governance key replaces it.
+    /// A payment or gateway key comes into force beside the present one. A governance or treasury key replaces it.
     record AddKey(String bank, KeyKind kind, ProvenKey key) implements OfOwnKey {
         @Override
         public String describe() {
@@ -251,6 +252,7 @@ public sealed interface Change extends Writable {
 
     private static String withNodes(BankDescription bank) {
         return bank.name() + " with the governance key " + bank.governanceKey()
+                + (bank.treasuryKey() == null ? "" : ", the treasury key " + bank.treasuryKey())
                 + bank.nodes().stream()
                         .map(node -> " and the " + spelledOut(node))
                         .collect(Collectors.joining());

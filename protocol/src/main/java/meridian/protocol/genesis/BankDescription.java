@@ -1,6 +1,5 @@
 package meridian.protocol.genesis;
 
-import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.FlaggedKey;
 import meridian.protocol.roster.Names;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
@@ -22,6 +22,7 @@ public record BankDescription(
         PublicKey paymentKey,
         PublicKey gatewayKey,
         PublicKey governanceKey,
+        @Nullable PublicKey treasuryKey,
         List<NodeDescription> nodes)
         implements Signable {
     public static final int MAX_NODES = 256;
@@ -34,7 +35,8 @@ public record BankDescription(
     }
 
     public Bank toBank(int index) {
-        return new Bank(index, name, bic, List.of(paymentKey), List.of(gatewayKey), governanceKey, false, false);
+        return new Bank(
+                index, name, bic, List.of(paymentKey), List.of(gatewayKey), governanceKey, treasuryKey, false, false);
     }
 
     @Override
@@ -43,29 +45,34 @@ public record BankDescription(
     }
 
     public static BankDescription read(Reader in) {
+        String name = Names.read(in);
+        var hasBic = FlaggedKey.read(in);
         return new BankDescription(
-                Names.read(in),
-                in.optional(Names::read),
+                name,
+                hasBic.flag() ? Names.read(in) : null,
                 PublicKey.read(in),
                 PublicKey.read(in),
                 PublicKey.read(in),
+                hasBic.key(),
                 in.list(MAX_NODES, NodeDescription::read));
     }
 
     @Override
     public void write(Writer out) {
-        out.text(name).optional(bic == null ? null : o -> o.text(requireNonNull(bic)));
+        out.text(name).put(new FlaggedKey(bic != null, treasuryKey));
+        if (bic != null) out.text(bic);
         out.put(paymentKey).put(gatewayKey).put(governanceKey).list(nodes);
     }
 
     public static BankDescription fromJson(JsonNode json) {
-        Json.allowOnly(json, "name", "bic", "payment_key", "gateway_key", "governance_key", "nodes");
+        Json.allowOnly(json, "name", "bic", "payment_key", "gateway_key", "governance_key", "treasury_key", "nodes");
         return new BankDescription(
                 Json.text(json, "name"),
                 Json.optional(json, "bic", bic -> bic),
                 Json.parsed(json, "payment_key", PublicKey::fromHex),
                 Json.parsed(json, "gateway_key", PublicKey::fromHex),
                 Json.parsed(json, "governance_key", PublicKey::fromHex),
+                Json.optional(json, "treasury_key", PublicKey::fromHex),
                 Json.list(json, "nodes", MAX_NODES, NodeDescription::fromJson));
     }
 
@@ -74,6 +81,7 @@ public record BankDescription(
         if (bic != null) json.put("bic", bic);
         json.put("payment_key", paymentKey.toString()).put("gateway_key", gatewayKey.toString());
         json.put("governance_key", governanceKey.toString());
+        if (treasuryKey != null) json.put("treasury_key", treasuryKey.toString());
         json.putArray("nodes")
                 .addAll(nodes.stream().map(NodeDescription::toJson).toList());
         return json;

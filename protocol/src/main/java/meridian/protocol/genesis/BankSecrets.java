@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.roster.Address;
@@ -25,6 +26,7 @@ public record BankSecrets(
         byte[] paymentSeed,
         byte[] gatewaySeed,
         byte[] governanceSeed,
+        byte[] treasurySeed,
         SortedMap<String, byte[]> identitySeeds) {
 
     public record NodePlan(String name, Role role, Address address, Location location) {
@@ -60,11 +62,20 @@ public record BankSecrets(
         byte[] payment = newSeed(random);
         byte[] gateway = newSeed(random);
         byte[] governance = newSeed(random);
+        // The governance key can replace this one anyway, and the hash cannot be turned back.
+        byte[] treasury =
+                Sha256.of("treasury-seed/1", out -> out.raw(governance)).encoded();
         Signer governor = scheme.signer(governance);
         var bank = new BankDescription(
-                name, bic, scheme.signer(payment).key(), scheme.signer(gateway).key(), governor.key(), nodes);
+                name,
+                bic,
+                scheme.signer(payment).key(),
+                scheme.signer(gateway).key(),
+                governor.key(),
+                scheme.signer(treasury).key(),
+                nodes);
         return new BankSecrets(
-                SignedDescription.sign(bank, governor, scheme), payment, gateway, governance, identitySeeds);
+                SignedDescription.sign(bank, governor, scheme), payment, gateway, governance, treasury, identitySeeds);
     }
 
     public static byte[] newSeed(RandomGenerator random) {

@@ -20,10 +20,10 @@ public enum Kind {
     UNFREEZE(ACCOUNT, 0, 0),
     CLOSE(ACCOUNT, 0, 0),
     HOLD(ACCOUNT | COUNTERPARTY | AMOUNT, DEADLINE, REFERENCE),
-    POST_HOLD(ACCOUNT | COUNTERPARTY | AMOUNT | HOLD_ID, 0, 0),
-    VOID_HOLD(ACCOUNT | COUNTERPARTY | AMOUNT | HOLD_ID, 0, 0),
-    APPROVE_ISSUE(COUNTERPARTY | AMOUNT, REFERENCE, 0),
-    APPROVE_REDEEM(COUNTERPARTY | AMOUNT, REFERENCE, 0),
+    POST_HOLD(ACCOUNT | COUNTERPARTY | AMOUNT | HOLD_ID, 0, REFERENCE),
+    VOID_HOLD(ACCOUNT | COUNTERPARTY | AMOUNT | HOLD_ID, 0, REFERENCE),
+    APPROVE_ISSUE(COUNTERPARTY | AMOUNT, REFERENCE, DEADLINE),
+    APPROVE_REDEEM(COUNTERPARTY | AMOUNT, REFERENCE, DEADLINE),
     ISSUE(ACCOUNT | AMOUNT, REFERENCE, 0),
     REDEEM(ACCOUNT | AMOUNT, REFERENCE, 0),
     CLOSE_DAY(AMOUNT, 0, 0);
@@ -36,6 +36,10 @@ public enum Kind {
         this.fields = fields;
         this.requiredOptions = requiredOptions;
         this.allowedOptions = requiredOptions | furtherOptions;
+    }
+
+    public boolean isApproval() {
+        return this == APPROVE_ISSUE || this == APPROVE_REDEEM;
     }
 
     /// The stable spelling in files and APIs, such as `post_hold`.

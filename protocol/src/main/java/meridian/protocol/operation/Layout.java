@@ -1,7 +1,10 @@
 package meridian.protocol.operation;
 
+import meridian.protocol.crypto.Signature;
 /// The packed form of one operation: a head byte (kind and options), the id, the kind's fields in the
-/// order below, then the deadline and the reference if the head names them.
+/// order below, then the deadline and the reference if the head names them. An approval's deadline is that of its
+/// [Consent], whose signature follows it.
+
 final class Layout {
     static final int KIND_MASK = 0x1F;
     static final int LINKED = 0x20;
@@ -28,6 +31,11 @@ final class Layout {
                 + ((kind.fields & COUNTERPARTY) == 0 ? 0 : Long.BYTES)
                 + ((kind.fields & AMOUNT) == 0 ? 0 : Long.BYTES)
                 + ((kind.fields & HOLD_ID) == 0 ? 0 : ID_BYTES)
-                + ((options & DEADLINE) == 0 ? 0 : Long.BYTES);
+                + ((options & DEADLINE) == 0 ? 0 : Long.BYTES)
+                + (isSigned(kind, options) ? Signature.BYTES : 0);
+    }
+
+    static boolean isSigned(Kind kind, int options) {
+        return (options & DEADLINE) != 0 && kind.isApproval();
     }
 }

@@ -1,6 +1,10 @@
 package meridian.protocol.operation;
 
 import java.util.UUID;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// One request of a bank, named by that bank and [#id]. Amounts are in minor units and times in
 /// milliseconds of ledger time. Code that runs per transfer uses [OperationCursor] instead.
@@ -55,21 +59,56 @@ public sealed interface Operation {
 
     /// The payee's bank posts or voids a hold. It repeats the hold's terms, so that its receipt says
     /// what moved.
-    record HoldDecision(Kind kind, UUID id, UUID holdId, AccountId from, AccountId to, long amount)
+    ///
+    /// @param reference none, or the hold's own, which the receipt then shows too
+    record HoldDecision(Kind kind, UUID id, UUID holdId, AccountId from, AccountId to, long amount, Reference reference)
             implements Operation {
+        public HoldDecision(Kind kind, UUID id, UUID holdId, AccountId from, AccountId to, long amount) {
+            this(kind, id, holdId, from, to, amount, Reference.NONE);
+        }
+
         public HoldDecision {
             requireKind(kind, Kind.POST_HOLD, Kind.VOID_HOLD);
         }
     }
 
-    /// Issues money into, or redeems it from, one of the bank's own accounts; or approves that any bank
+    /// Issues money into, or redeems it from, one of the bank's own accounts; or approves that another bank
     /// does so on exactly these terms.
     ///
     /// @param reference the outside settlement, which counts once
-    record Funding(Kind kind, UUID id, AccountId account, long amount, Reference reference) implements Operation {
+    /// @param consent only for an approval, which counts only with one from version 2 of the rules on
+    record Funding(
+            Kind kind,
+            UUID id,
+            AccountId account,
+            long amount,
+            Reference reference,
+            @Nullable Consent consent) implements Operation {
+        public Funding(Kind kind, UUID id, AccountId account, long amount, Reference reference) {
+            this(kind, id, account, amount, reference, null);
+        }
+
         public Funding {
             requireKind(kind, Kind.APPROVE_ISSUE, Kind.APPROVE_REDEEM, Kind.ISSUE, Kind.REDEEM);
             if (reference.isEmpty()) throw new IllegalArgumentException("a settlement reference is required");
+            if (consent != null) requireKind(kind, Kind.APPROVE_ISSUE, Kind.APPROVE_REDEEM);
+        }
+
+        /// What a treasury key signs to approve this. The roster must have the account's bank.
+        public Consent.Terms terms(Roster roster, long expiresMs) {
+            return new Consent.Terms(
+                    kind, account.format(roster.bank(account.bank()).name()), amount, reference, expiresMs);
+        }
+
+        /// This approval under a bank's treasury key.
+        public Funding signedBy(Signer treasury, long expiresMs, Roster roster, SigningDomain domain) {
+            return new Funding(
+                    kind,
+                    id,
+                    account,
+                    amount,
+                    reference,
+                    terms(roster, expiresMs).signedBy(treasury, domain));
         }
     }
 

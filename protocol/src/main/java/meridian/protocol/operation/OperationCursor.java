@@ -2,8 +2,11 @@ package meridian.protocol.operation;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.Arrays;
 import java.util.UUID;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.wire.BigEndian;
+import org.jspecify.annotations.Nullable;
 
 /// Walks packed operations without allocating. [#next] checks the structure as it goes, so the bytes
 /// may be hostile. A field that the current kind lacks reads as zero.
@@ -64,6 +67,7 @@ public final class OperationCursor {
         holdIdAt = end;
         if ((kind.fields & Layout.HOLD_ID) != 0) end += Layout.ID_BYTES;
         deadlineMs = (options & Layout.DEADLINE) == 0 ? Operation.NO_DEADLINE : takeDeadline();
+        if (Layout.isSigned(kind, options)) end += Signature.BYTES;
         referenceBytes = (options & Layout.REFERENCE) == 0 ? 0 : takeReference();
     }
 
@@ -149,11 +153,19 @@ public final class OperationCursor {
             case CANCEL -> new Operation.Cancel(id());
             case OPEN, FREEZE, UNFREEZE, CLOSE -> new Operation.AccountChange(kind, id(), own);
             case HOLD -> new Operation.Hold(id(), own, other, amount, deadlineMs, reference());
-            case POST_HOLD, VOID_HOLD -> new Operation.HoldDecision(kind, id(), holdId(), other, own, amount);
-            case APPROVE_ISSUE, APPROVE_REDEEM -> new Operation.Funding(kind, id(), other, amount, reference());
+            case POST_HOLD, VOID_HOLD ->
+                new Operation.HoldDecision(kind, id(), holdId(), other, own, amount, reference());
+            case APPROVE_ISSUE, APPROVE_REDEEM ->
+                new Operation.Funding(kind, id(), other, amount, reference(), consent());
             case ISSUE, REDEEM -> new Operation.Funding(kind, id(), own, amount, reference());
             case CLOSE_DAY -> new Operation.CloseDay(id(), amount);
         };
+    }
+
+    private @Nullable Consent consent() {
+        if (!Layout.isSigned(kind(), options)) return null;
+        int after = start + Layout.fixedBytes(kind(), options);
+        return new Consent(deadlineMs, Signature.of(Arrays.copyOfRange(packed, after - Signature.BYTES, after)));
     }
 
     private Kind readHead(int head) {

@@ -15,7 +15,9 @@ public final class Operations {
     public static final int TRANSFER_BYTES = 39;
 
     public static final int MIN_BYTES = 17;
-    public static final int MAX_BYTES = 80;
+    public static final int MAX_TRANSFER_BYTES = 80;
+    /// A signed approval with the longest reference.
+    public static final int MAX_BYTES = 138;
 
     private Operations() {}
 

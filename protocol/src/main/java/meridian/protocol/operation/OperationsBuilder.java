@@ -40,8 +40,11 @@ public final class OperationsBuilder {
             case Operation.AccountChange change -> head(change, 0, change.account());
             case Operation.Hold hold -> addHold(hold);
             case Operation.HoldDecision decision -> {
-                head(decision, 0, decision.to()).i64(decision.from().key()).i64(decision.amount());
+                head(decision, optionFor(decision.reference()), decision.to())
+                        .i64(decision.from().key())
+                        .i64(decision.amount());
                 id(decision.holdId());
+                reference(decision.reference());
             }
             case Operation.Funding funding -> addFunding(funding);
             case Operation.CloseDay close -> head(close, 0).i64(close.day());
@@ -79,9 +82,14 @@ public final class OperationsBuilder {
     }
 
     private void addFunding(Operation.Funding funding) {
+        Consent consent = funding.consent();
+        if (consent != null) requireTime(consent.expiresMs());
         if ((funding.kind().fields & Layout.ACCOUNT) != 0) head(funding, Layout.REFERENCE, funding.account());
-        else head(funding, Layout.REFERENCE).i64(funding.account().key());
+        else
+            head(funding, Layout.REFERENCE | (consent == null ? 0 : Layout.DEADLINE))
+                    .i64(funding.account().key());
         out.i64(funding.amount());
+        if (consent != null) out.i64(consent.expiresMs()).put(consent.signature());
         reference(funding.reference());
     }
 

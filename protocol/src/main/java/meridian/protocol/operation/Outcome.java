@@ -31,7 +31,13 @@ public enum Outcome {
     UNKNOWN_HOLD,
     NOT_APPROVED,
     REFERENCE_USED,
-    WRONG_DAY;
+    WRONG_DAY,
+    /// An approval lacks the signature of its bank's treasury key on exactly its terms.
+    NOT_SIGNED,
+    /// A bank approved money for one of its own accounts.
+    OWN_ACCOUNT,
+    /// A hold would last longer than the ledger allows.
+    EXPIRY_TOO_FAR;
 
     private static final Outcome[] BY_CODE = values();
 

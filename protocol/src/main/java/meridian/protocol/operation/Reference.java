@@ -2,12 +2,16 @@ package meridian.protocol.operation;
 
 import java.util.HexFormat;
 import java.util.Locale;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 
 /// Up to 32 opaque bytes that tie an operation to something off the ledger, such as the salted hash
 /// of a payment message. Every member sees them.
 ///
 /// @param hex the bytes, in lower case
-public record Reference(String hex) {
+public record Reference(String hex) implements Writable {
     public static final int MAX_BYTES = 32;
     public static final Reference NONE = new Reference("");
 
@@ -26,6 +30,18 @@ public record Reference(String hex) {
 
     public static Reference of(byte[] bytes, int offset, int length) {
         return length == 0 ? NONE : new Reference(HexFormat.of().formatHex(bytes, offset, offset + length));
+    }
+
+    /// Reads a byte for the length, and then the bytes.
+    public static Reference read(Reader in) {
+        int length = in.u8();
+        MalformedException.require(length <= MAX_BYTES, "a reference is too long");
+        return of(in.raw(length));
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u8(hex.length() / 2).raw(bytes());
     }
 
     public byte[] bytes() {

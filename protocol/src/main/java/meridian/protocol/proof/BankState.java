@@ -12,20 +12,41 @@ import meridian.protocol.wire.Writer;
 /// @param lastResult the [BatchResult#hash] of its last applied batch, or zero
 /// @param lastResultHeight that batch's height, or 0
 /// @param votedDay the last business day that it voted to close, or 0
-public record BankState(ChainHead head, Hash lastResult, long lastResultHeight, FeedHead feed, long votedDay)
+public record BankState(
+        ChainHead head, Hash lastResult, long lastResultHeight, FeedHead feed, long votedDay, Usage usage)
         implements Writable {
-    public static final BankState NEW = new BankState(ChainHead.EMPTY, Hash.ZERO, 0, FeedHead.EMPTY, 0);
+    public static final BankState NEW = new BankState(ChainHead.EMPTY, Hash.ZERO, 0, FeedHead.EMPTY, 0, Usage.NONE);
+
+    /// What the bank has used of its allowances, which version 1 of the rules does not count.
+    ///
+    /// @param checksRestoredMs the ledger time by which its allowance of signature checks is whole again
+    public record Usage(long accountsOpened, long checksRestoredMs) implements Writable {
+        public static final Usage NONE = new Usage(0, 0);
+
+        static Usage read(Reader in) {
+            return new Usage(in.u64(), in.u64());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(accountsOpened).u64(checksRestoredMs);
+        }
+    }
 
     public BankState withBatch(ChainHead nextHead, Hash result, long height) {
-        return new BankState(nextHead, result, height, feed, votedDay);
+        return new BankState(nextHead, result, height, feed, votedDay, usage);
     }
 
     public BankState withFeed(FeedHead nextFeed) {
-        return new BankState(head, lastResult, lastResultHeight, nextFeed, votedDay);
+        return new BankState(head, lastResult, lastResultHeight, nextFeed, votedDay, usage);
     }
 
     public BankState withVote(long day) {
-        return new BankState(head, lastResult, lastResultHeight, feed, day);
+        return new BankState(head, lastResult, lastResultHeight, feed, day, usage);
+    }
+
+    public BankState withUsage(Usage next) {
+        return new BankState(head, lastResult, lastResultHeight, feed, votedDay, next);
     }
 
     /// Its leaf in the tree of banks.
@@ -34,11 +55,25 @@ public record BankState(ChainHead head, Hash lastResult, long lastResultHeight, 
     }
 
     public static BankState read(Reader in) {
-        return new BankState(ChainHead.read(in), Hash.read(in), in.u64(), FeedHead.read(in), in.u64());
+        ChainHead head = ChainHead.read(in);
+        Hash lastResult = Hash.read(in);
+        long lastResultHeight = in.u64();
+        FeedHead feed = FeedHead.read(in);
+        var day = MarkedNumber.read(in);
+        return new BankState(
+                head,
+                lastResult,
+                lastResultHeight,
+                feed,
+                day.number(),
+                day.moreFollows() ? Usage.read(in) : Usage.NONE);
     }
 
     @Override
     public void write(Writer out) {
-        out.put(head).put(lastResult).u64(lastResultHeight).put(feed).u64(votedDay);
+        out.put(head).put(lastResult).u64(lastResultHeight).put(feed);
+        var day = new MarkedNumber(votedDay, !usage.equals(Usage.NONE));
+        out.put(day);
+        if (day.moreFollows()) out.put(usage);
     }
 }

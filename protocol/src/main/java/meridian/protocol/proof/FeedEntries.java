@@ -1,10 +1,12 @@
 package meridian.protocol.proof;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.BankOperations;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry.Event;
 import meridian.protocol.wire.BigEndian;
 import meridian.protocol.wire.MalformedException;
@@ -33,7 +35,9 @@ public final class FeedEntries {
 
     private final byte[] entry = new byte[128];
     private final byte[] balances;
+    private final IntFunction<Reference> holdReferences;
     private final Sink sink;
+    private int holdsEnded;
     private int balancesRead;
     private int index;
     private int length;
@@ -41,7 +45,9 @@ public final class FeedEntries {
     /// Lists a block in steps: [#addBatch] for each batch, then [#addEndOfBlock].
     ///
     /// @param balances begins with [Effects#balances], of which each step needs only its own to be there yet
-    public FeedEntries(byte[] balances, Sink sink) {
+    /// @param holdReferences gives [Effects#holdReferences] by position, on the same terms
+    public FeedEntries(byte[] balances, IntFunction<Reference> holdReferences, Sink sink) {
+        this.holdReferences = holdReferences;
         this.balances = balances;
         this.sink = sink;
     }
@@ -55,7 +61,7 @@ public final class FeedEntries {
             Effects effects,
             int banks,
             Sink sink) {
-        var entries = new FeedEntries(effects.balances().array(), sink);
+        var entries = new FeedEntries(effects.balances().array(), effects::holdReference, sink);
         for (int i = 0; i < batches.size(); i++)
             entries.addBatch(batches.get(i), results.get(i).outcomes());
         entries.addEndOfBlock(effects, banks);
@@ -65,6 +71,7 @@ public final class FeedEntries {
         effects.expired().forEach(this::addExpiry);
         if (effects.closedDay() != 0) addEndOfDay(effects.closedDay(), banks);
         MalformedException.require(balancesRead == effects.balances().size(), "more balances than entries");
+        MalformedException.require(holdsEnded >= effects.holdReferences().size(), "more references than holds");
     }
 
     public void addBatch(BankOperations batch, Outcomes outcomes) {
@@ -96,6 +103,7 @@ public final class FeedEntries {
                 hold.id().getMostSignificantBits(),
                 hold.id().getLeastSignificantBits(),
                 hold.amount());
+        addHoldReference();
         sendBoth(hold.fromKey(), hold.toKey());
         index++;
     }
@@ -125,7 +133,16 @@ public final class FeedEntries {
     private FeedEntries describeDecision(Event event, OperationCursor operation) {
         var hold = operation.holdId();
         begin(event, hold.getMostSignificantBits(), hold.getLeastSignificantBits(), operation.amount());
+        addHoldReference();
         return this;
+    }
+
+    private void addHoldReference() {
+        Reference reference = holdReferences.apply(holdsEnded++);
+        if (reference.isEmpty()) return;
+        byte[] bytes = reference.encoded();
+        System.arraycopy(bytes, 0, entry, TAIL, bytes.length);
+        length = TAIL + bytes.length;
     }
 
     /// Writes what both sides' entries share, with an empty reference.

@@ -4,7 +4,6 @@ import java.util.UUID;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
-import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 
 /// One thing that happened to one of a bank's accounts, or the end of a business day.
@@ -70,12 +69,6 @@ public record FeedEntry(
                 in.u64(),
                 in.u64(),
                 event == Event.HOLD_PLACED ? in.u64() : Operation.NO_DEADLINE,
-                readReference(in));
-    }
-
-    private static Reference readReference(Reader in) {
-        int length = in.u8();
-        MalformedException.require(length <= Reference.MAX_BYTES, "a reference is too long");
-        return Reference.of(in.raw(length));
+                Reference.read(in));
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
+import meridian.protocol.operation.Consent;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Bank;
@@ -48,10 +49,16 @@ public record Spelling(List<String> banks, int decimals) {
                 yield putReference(json, hold.reference());
             }
             case Operation.HoldDecision decision ->
-                putPayment(json, decision.from(), decision.to(), decision.amount())
-                        .put("hold", decision.holdId().toString());
+                putReference(
+                        putPayment(json, decision.from(), decision.to(), decision.amount())
+                                .put("hold", decision.holdId().toString()),
+                        decision.reference());
             case Operation.Funding funding -> {
                 json.put("account", account(funding.account())).put("amount", amount(funding.amount()));
+                Consent consent = funding.consent();
+                if (consent != null)
+                    json.put("expires_ms", consent.expiresMs())
+                            .put("signature", consent.signature().toString());
                 yield putReference(json, funding.reference());
             }
             case Operation.CloseDay close -> json.put("day", close.day());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// @param paymentKeys sign its batches. Two are in force during a rotation, and none after the last is revoked
 /// @param gatewayKeys identify its gateways in TLS, and rotate in the same way
 /// @param governanceKey signs its own acts and its approvals
+/// @param treasuryKey signs its approvals of money entering or leaving. A bank may have none
 /// @param suspended by the consortium: it cannot pay, act, approve or take a seat
 /// @param barred for cheating: its nodes take no seat until the consortium readmits it
 public record Bank(
@@ -24,6 +26,7 @@ public record Bank(
         List<PublicKey> paymentKeys,
         List<PublicKey> gatewayKeys,
         PublicKey governanceKey,
+        @Nullable PublicKey treasuryKey,
         boolean suspended,
         boolean barred)
         implements Writable {
@@ -45,27 +48,45 @@ public record Bank(
     }
 
     public boolean mayHoldSeat() {
+        return isInGoodStanding();
+    }
+
+    public boolean isInGoodStanding() {
         return !suspended && !barred;
     }
 
+    /// Its own keys of every kind, without those of its nodes.
+    public Stream<PublicKey> keys() {
+        return Stream.of(
+                        paymentKeys.stream(),
+                        gatewayKeys.stream(),
+                        Stream.of(governanceKey),
+                        Stream.ofNullable(treasuryKey))
+                .flatMap(keys -> keys);
+    }
+
+    public Bank withTreasuryKey(@Nullable PublicKey key) {
+        return new Bank(index, name, bic, paymentKeys, gatewayKeys, governanceKey, key, suspended, barred);
+    }
+
     public Bank withKeys(List<PublicKey> payment, List<PublicKey> gateway, PublicKey governance) {
-        return new Bank(index, name, bic, payment, gateway, governance, suspended, barred);
+        return new Bank(index, name, bic, payment, gateway, governance, treasuryKey, suspended, barred);
     }
 
     public Bank withStanding(boolean isSuspended, boolean isBarred) {
-        return new Bank(index, name, bic, paymentKeys, gatewayKeys, governanceKey, isSuspended, isBarred);
+        return new Bank(index, name, bic, paymentKeys, gatewayKeys, governanceKey, treasuryKey, isSuspended, isBarred);
     }
 
     public static Bank read(Reader in) {
-        return new Bank(
-                in.u16(),
-                Names.read(in),
-                in.optional(Names::read),
-                in.list(MAX_KEYS_OF_A_KIND, PublicKey::read),
-                in.list(MAX_KEYS_OF_A_KIND, PublicKey::read),
-                PublicKey.read(in),
-                in.bool(),
-                in.bool());
+        int index = in.u16();
+        String name = Names.read(in);
+        String bic = in.optional(Names::read);
+        List<PublicKey> payment = in.list(MAX_KEYS_OF_A_KIND, PublicKey::read);
+        List<PublicKey> gateway = in.list(MAX_KEYS_OF_A_KIND, PublicKey::read);
+        PublicKey governance = PublicKey.read(in);
+        boolean suspended = in.bool();
+        var barred = FlaggedKey.read(in);
+        return new Bank(index, name, bic, payment, gateway, governance, barred.key(), suspended, barred.flag());
     }
 
     @Override
@@ -75,6 +96,6 @@ public record Bank(
                 .list(gatewayKeys)
                 .put(governanceKey)
                 .bool(suspended)
-                .bool(barred);
+                .put(new FlaggedKey(barred, treasuryKey));
     }
 }

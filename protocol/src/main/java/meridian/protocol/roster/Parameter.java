@@ -16,9 +16,17 @@ public enum Parameter {
     LATENESS_MILLIS(250, 20, 60_000),
     /// How long a member must stay late before the others complain, and the least time between swaps for that.
     SLOWNESS_MILLIS(30_000, 1_000, 86_400_000),
-    /// The most accounts that one bank may open.
+    /// The most accounts that one bank may have.
     ACCOUNTS_PER_BANK(20_000_000, 1, 1_000_000_000),
-    /// The banks that must approve money entering or leaving. Fewer than f+1 counts as f+1.
+    /// The accounts that may be opened under version 2 of the rules and later ones, in equal shares for the banks.
+    NEW_ACCOUNTS(6_000_000, 0, 2_000_000_000),
+    /// The holds that may be open at once, in equal shares for the banks.
+    OPEN_HOLDS(600_000, 0, 100_000_000),
+    /// The longest that a hold may last.
+    HOLD_LIFE_MILLIS(31 * 86_400_000L, 60_000, 366 * 86_400_000L),
+    /// The issues and redemptions that there may ever be, since each one's reference is kept for good.
+    FUNDING_REFERENCES(1_000_000, 0, 100_000_000),
+    /// The banks that must agree to money entering or leaving, or to closing a day, if that is more than the rules ask.
     FUNDING_APPROVALS(3, 1, Roster.MAX_BANKS);
 
     private final long byDefault;

@@ -17,11 +17,11 @@ public record Parameters(SortedMap<String, Long> values) implements Writable {
         values = Collections.unmodifiableSortedMap(new TreeMap<>(values));
     }
 
-    /// Every parameter, set to its default.
+    /// Every parameter, set as for a new ledger. That leaves the number of funding approvals to the rules.
     public static Parameters defaults() {
         var values = new TreeMap<String, Long>();
         for (Parameter parameter : Parameter.values()) values.put(parameter.toString(), parameter.byDefault());
-        return new Parameters(values);
+        return new Parameters(values).with(Parameter.FUNDING_APPROVALS, 1);
     }
 
     public long get(Parameter parameter) {

@@ -172,10 +172,7 @@ public final class Roster implements Writable {
     /// Every key in force, of every kind.
     public Stream<PublicKey> keys() {
         return Stream.concat(
-                banks.stream()
-                        .flatMap(
-                                bank -> Stream.of(bank.paymentKeys(), bank.gatewayKeys(), List.of(bank.governanceKey()))
-                                        .flatMap(List::stream)),
+                banks.stream().flatMap(Bank::keys),
                 nodes.stream()
                         .flatMap(node ->
                                 Stream.concat(Stream.of(node.identityKey()), Stream.ofNullable(node.votingKey()))));

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,8 @@ class OperationsTest {
     private static final Reference LONGEST = new Reference("ab".repeat(32));
     private static final Operation PLAIN = new Operation.Transfer(ID, OWN, OTHER, -7);
     private static final Operation LINKED = new Operation.Transfer(ID, OWN, OTHER, 7, 9, LONGEST, true);
+    private static final Operation SIGNED = new Operation.Funding(
+            Kind.APPROVE_ISSUE, ID, OTHER, 7, LONGEST, new Consent(9, Signature.fromHex("ab".repeat(64))));
     private static final List<Operation> ALL = List.of(
             LINKED,
             PLAIN,
@@ -28,13 +31,16 @@ class OperationsTest {
             new Operation.HoldDecision(Kind.POST_HOLD, ID, new UUID(3, 4), OTHER, OWN, 7),
             new Operation.Funding(Kind.APPROVE_REDEEM, ID, OTHER, 7, new Reference("00")),
             new Operation.Funding(Kind.ISSUE, ID, OWN, 7, LONGEST),
+            SIGNED,
+            new Operation.HoldDecision(Kind.VOID_HOLD, ID, new UUID(3, 4), OTHER, OWN, 7, LONGEST),
             new Operation.CloseDay(ID, 7));
 
     @Test
     void operationsSurviveTheirEncodingAtTheStatedSizes() {
         assertEquals(ALL, Operations.unpack(3, Operations.pack(3, ALL)));
         assertEquals(Operations.TRANSFER_BYTES, Operations.pack(3, List.of(PLAIN)).length);
-        assertEquals(Operations.MAX_BYTES, Operations.pack(3, List.of(LINKED)).length);
+        assertEquals(Operations.MAX_TRANSFER_BYTES, Operations.pack(3, List.of(LINKED)).length);
+        assertEquals(Operations.MAX_BYTES, Operations.pack(3, List.of(SIGNED)).length);
         assertEquals(Operations.MIN_BYTES, Operations.pack(3, List.of(new Operation.Cancel(ID))).length);
         assertArrayEquals(
                 Operations.pack(3, List.of(PLAIN)),

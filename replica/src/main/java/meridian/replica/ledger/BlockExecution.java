@@ -23,6 +23,8 @@ import meridian.protocol.proof.TreeRoot;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.rules.Banks;
+import meridian.replica.ledger.rules.Law;
+import meridian.replica.membership.MembershipState;
 
 /// One block's passage through the state, in three steps: [#apply], [#seal] and [#prove].
 final class BlockExecution {
@@ -44,8 +46,7 @@ final class BlockExecution {
     private final FeedEntries entries;
     /// Its steps have [#entries] and [#digests] to themselves, until [#seal].
     private final Handoff feeds;
-    /// A block's batches are judged by the roster before its acts.
-    private final Roster roster;
+    private final Law law;
 
     private final List<BlockResults.OfBatch> stored = new ArrayList<>();
     private final List<BatchResult> results = new ArrayList<>();
@@ -59,10 +60,15 @@ final class BlockExecution {
         this.block = block;
         this.parallel = parallel;
         this.digests = digests;
-        this.roster = state.membership().roster();
+        MembershipState before = state.membership();
+        this.law = new Law(
+                before.rules().at(block.height()),
+                before.roster(),
+                before.domain(),
+                block.header().timeMillis());
         this.leaves = new byte[block.batches().size() * Hash.BYTES];
         int operations = block.batches().stream().mapToInt(Batch::count).sum();
-        this.entries = new FeedEntries(state.rules().beginBlock(operations), digests);
+        this.entries = state.rules().beginBlock(operations, digests);
         this.feeds = new Handoff(parallel);
     }
 
@@ -78,7 +84,7 @@ final class BlockExecution {
                 offered = nextIndex;
             }
         }
-        effects = state.rules().endBlock(roster, block.header().timeMillis());
+        effects = state.rules().endBlock(law);
     }
 
     private long[][] locate(List<Batch> batches) {
@@ -121,6 +127,7 @@ final class BlockExecution {
     }
 
     private void applyOrSkip(Batch batch, long[] hints) {
+        Roster roster = law.roster();
         BankState bank = roster.hasBank(batch.bank()) ? banks.get(batch.bank()) : BankState.NEW;
         boolean inForce = roster.mayPay(batch.bank(), batch.header().key());
         ChainHead head = inForce ? bank.head().after(batch) : null;
@@ -129,12 +136,11 @@ final class BlockExecution {
             note(batch, new BlockResults.OfBatch(verdict, bank.head().sequence(), bank.lastResult(), Outcomes.NONE));
             return;
         }
-        Outcomes outcomes =
-                state.rules().apply(batch, hints, roster, block.header().timeMillis());
+        Outcomes outcomes = state.rules().apply(batch, hints, law);
         feeds.add(() -> entries.addBatch(batch, outcomes));
         Hash result =
                 note(batch, new BlockResults.OfBatch(Verdict.APPLIED, head.sequence(), bank.lastResult(), outcomes));
-        // Read again, since the batch may have voted.
+        // Read again, since the batch may have voted or used an allowance.
         banks.set(batch.bank(), banks.get(batch.bank()).withBatch(head, result, block.height()));
         state.countBatch(batch.count());
     }

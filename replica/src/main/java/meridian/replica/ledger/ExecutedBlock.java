@@ -9,6 +9,7 @@ import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.ProvenBlock;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.replica.ledger.rules.StateBound;
 import meridian.replica.membership.MembershipState;
 
 /// A block, its results, and what other loops need to know of the state after it. Immutable.
@@ -16,8 +17,17 @@ import meridian.replica.membership.MembershipState;
 /// @param heads each bank's chain head, by the bank's index
 /// @param operationCount all operations executed up to here
 /// @param batchCount all batches applied up to here
+/// @param supply the sum of all balances
+/// @param fundings all issues and redemptions up to here
 public record ExecutedBlock(
-        ProvenBlock proven, List<ChainHead> heads, MembershipState membership, long operationCount, long batchCount) {
+        ProvenBlock proven,
+        List<ChainHead> heads,
+        MembershipState membership,
+        long operationCount,
+        long batchCount,
+        long supply,
+        int fundings,
+        StateBound bound) {
 
     public Block block() {
         return proven.block();

@@ -18,6 +18,7 @@ import meridian.protocol.proof.TreePath;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.ledger.rules.StateBound;
 import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.RecordTree;
 import meridian.replica.ledger.tree.Rehash;
@@ -127,6 +128,10 @@ public final class Ledger {
         return state.batchCount();
     }
 
+    public StateBound bound() {
+        return state.rules().bound(roster().parameters());
+    }
+
     /// What the state root in [#commit] is the hash of.
     ///
     /// @throws IllegalStateException if replay has led to another state, as do the methods below
@@ -184,7 +189,14 @@ public final class Ledger {
                 history.root(),
                 committee.epoch() == epoch ? null : committee);
         return new ExecutedBlock(
-                execution.prove(sealed, commit, history), heads(), next, operationCount(), batchCount());
+                execution.prove(sealed, commit, history),
+                heads(),
+                next,
+                operationCount(),
+                batchCount(),
+                state.rules().supply(),
+                state.tree(Table.SETTLEMENTS).size(),
+                bound());
     }
 
     private static void hashAccounts(State state, Parallel parallel) {

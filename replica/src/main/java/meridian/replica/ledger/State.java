@@ -1,9 +1,6 @@
 package meridian.replica.ledger;
 
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.BankState;
@@ -23,7 +20,6 @@ final class State {
     /// The numbers that the state holds beside its trees.
     record Counters(long supply, long day, long operations, long batches) {}
 
-    private final Map<Table, RecordTree> trees = new EnumMap<>(Table.class);
     private final Banks banks;
     private final Rules rules;
     private MembershipState membership;
@@ -32,10 +28,8 @@ final class State {
     private long batchCount;
 
     State(Function<Table, RecordTree> treeOf, List<BankState> banks, MembershipState membership, Counters counters) {
-        for (Table table : Table.values()) trees.put(table, treeOf.apply(table));
         this.banks = new Banks(banks);
-        this.rules = new Rules(
-                table -> Objects.requireNonNull(trees.get(table)), this.banks, counters.supply(), counters.day());
+        this.rules = new Rules(treeOf, this.banks, counters.supply(), counters.day());
         this.membership = membership;
         this.bankNames = namesOf(membership.roster());
         this.operationCount = counters.operations();
@@ -44,7 +38,7 @@ final class State {
     }
 
     RecordTree tree(Table table) {
-        return Objects.requireNonNull(trees.get(table));
+        return rules.tree(table);
     }
 
     Banks banks() {

@@ -94,8 +94,13 @@ final class GovernanceRules {
                 draft.rules = draft.rules.switched(rules, draft.now.height());
                 yield roster;
             }
-            case Change.AddKey(var bank, var kind, var key) ->
-                roster.with(withKey(roster.requireBank(bank), kind, key.verified(bank, draft.domain)));
+            case Change.AddKey(var bank, var kind, var key) -> {
+                // Builds that know only version 1 refused this act, and history must replay as they ran it.
+                require(
+                        kind != Change.KeyKind.TREASURY || draft.rules.version() > 1,
+                        "treasury keys wait until the banks have agreed to switch to version 2 of the rules");
+                yield roster.with(withKey(roster.requireBank(bank), kind, key.verified(bank, draft.domain)));
+            }
             case Change.RevokeKey(var bank, var key) -> roster.with(withoutKey(roster.requireBank(bank), key));
             case Change.ReplaceNodeKey(var node, var key) ->
                 roster.with(roster.requireNode(node).withIdentityKey(key.verified(node, draft.domain)));
@@ -109,7 +114,7 @@ final class GovernanceRules {
     }
 
     private static Roster withBank(Draft draft, Roster roster, BankDescription bank, int index) {
-        Stream.of(bank.paymentKey(), bank.gatewayKey(), bank.governanceKey()).forEach(key -> requireNew(draft, key));
+        bank.toBank(index).keys().forEach(key -> requireNew(draft, key));
         Roster grown = roster.with(bank.toBank(index));
         for (NodeDescription node : bank.nodes()) grown = withNode(draft, grown, node, index);
         return grown;
@@ -156,13 +161,15 @@ final class GovernanceRules {
             case PAYMENT -> bank.withKeys(plus(bank.paymentKeys(), key), bank.gatewayKeys(), bank.governanceKey());
             case GATEWAY -> bank.withKeys(bank.paymentKeys(), plus(bank.gatewayKeys(), key), bank.governanceKey());
             case GOVERNANCE -> bank.withKeys(bank.paymentKeys(), bank.gatewayKeys(), key);
+            case TREASURY -> bank.withTreasuryKey(key);
         };
     }
 
     private static Bank withoutKey(Bank bank, PublicKey key) {
+        if (key.equals(bank.treasuryKey())) return bank.withTreasuryKey(null);
         Bank changed =
                 bank.withKeys(minus(bank.paymentKeys(), key), minus(bank.gatewayKeys(), key), bank.governanceKey());
-        require(!changed.equals(bank), "that is no payment or gateway key of " + bank.name());
+        require(!changed.equals(bank), "that is no payment, gateway or treasury key of " + bank.name());
         return changed;
     }
 

@@ -111,7 +111,7 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
                         banks.stream().map(bank -> cluster.dir().resolve(Cluster.BANKS, bank)))
                 .toList());
         String kinds = "[gateway.key, governance.key, identity.key, operate.token, payment.key, read.token, token,"
-                + " treasury.token, voting.key]";
+                + " treasury.key, treasury.token, voting.key]";
         recorder.expect(Promise.SECRETS_KEPT, "the secrets to look for", kinds, "" + secrets.kinds());
         for (Entry process : cluster.processes()) {
             String shown = "" + secrets.shownIn(cluster.logOf(process));

@@ -22,6 +22,7 @@ final class Secrets {
             "payment.key",
             "gateway.key",
             "governance.key",
+            "treasury.key",
             "token",
             "read.token",
             "treasury.token",

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -27,8 +26,6 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountState;
-import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.ExecutedBlock;
@@ -63,12 +60,7 @@ public final class Chain {
     Chain(SigningDomain domain, Ledger ledger, Map<AccountId, Long> opening, BiConsumer<Integer, Placement> placed) {
         this.domain = domain;
         this.ledger = ledger;
-        this.model = new ReferenceLedger(
-                opening,
-                (int) Math.max(
-                        roster().parameters().get(Parameter.FUNDING_APPROVALS),
-                        roster().committee().faults() + 1),
-                roster().parameters().get(Parameter.ACCOUNTS_PER_BANK));
+        this.model = new ReferenceLedger(opening, roster(), membership().rules().at(1), domain);
         this.placed = placed;
         commits.add(ledger.commit());
         compareState(opening.keySet());
@@ -149,6 +141,7 @@ public final class Chain {
                         && block.header().parent().equals(ledger.commit().block())
                         && block.header().epoch() == roster().committee().epoch(),
                 () -> block + " has an honest COMMIT, but does not follow " + ledger.commit());
+        model.govern(roster(), membership().rules().at(block.height()));
         var named = new TreeSet<AccountId>();
         var expected = new ArrayList<Outcome>();
         for (Batch batch : block.batches()) {
@@ -175,10 +168,6 @@ public final class Chain {
                 .toList();
         deeds.addAll(done);
         Swaps.check(before, done);
-        model.suspend(roster().banks().stream()
-                .filter(Bank::suspended)
-                .map(Bank::index)
-                .collect(Collectors.toSet()));
         rosterChanged.run();
     }
 

@@ -17,6 +17,7 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.Ledger;
@@ -87,7 +88,10 @@ public final class LedgerBench implements Subcommand {
     private static Workbench open(OpeningBalances balances) {
         long heapBefore = heapBytes();
         long start = System.nanoTime();
-        var bench = new Workbench(1, BenchBlocks.BANKS, balances, Parameters.defaults(), CORES);
+        // One bank opens all the new accounts.
+        var parameters = Parameters.defaults()
+                .with(Parameter.NEW_ACCOUNTS, (long) BenchBlocks.BANKS * OPENING_BLOCKS * SMALL_BLOCK);
+        var bench = new Workbench(1, BenchBlocks.BANKS, balances, parameters, CORES);
         report("open from the genesis: %.2f s", (System.nanoTime() - start) / 1e9);
         report("memory: %.0f MB", (heapBytes() - heapBefore) / 1e6);
         return bench;

@@ -13,13 +13,21 @@ import meridian.protocol.operation.Reference;
 /// Seeded operations of every kind, each with a fresh id. It remembers the holds and settlements that it has made up,
 /// so that later operations often refer to them, and it gets some of everything wrong on purpose.
 public final class RandomOperations {
+    /// Signs an approval with a bank's treasury key.
+    @FunctionalInterface
+    public interface Treasuries {
+        Operation.Funding signed(int bank, Operation.Funding approval, long expiresMs);
+    }
+
     private static final int REMEMBERED = 12;
+    private static final long YEAR_MS = 365 * 86_400_000L;
 
     private final RandomGenerator random;
     private final int banks;
     private final int accountsPerBank;
     private final long typicalAmount;
     private final LongSupplier day;
+    private final Treasuries treasuries;
     private final List<Operation.Hold> holds = new ArrayList<>();
     private final List<AccountId> opened = new ArrayList<>();
     private final List<Operation.Funding> settlements = new ArrayList<>();
@@ -28,7 +36,13 @@ public final class RandomOperations {
     ///
     /// @param day a guess at the open business day
     public RandomOperations(
-            RandomGenerator random, int banks, int accountsPerBank, long typicalAmount, LongSupplier day) {
+            RandomGenerator random,
+            int banks,
+            int accountsPerBank,
+            long typicalAmount,
+            LongSupplier day,
+            Treasuries treasuries) {
+        this.treasuries = treasuries;
         this.random = random;
         this.banks = banks;
         this.accountsPerBank = accountsPerBank;
@@ -44,7 +58,7 @@ public final class RandomOperations {
         if (draw < 50) return List.of(hold(bank, nowMs));
         if (draw < 64) return List.of(decision(bank));
         if (draw < 80) return List.of(accountChange(bank));
-        if (draw < 96) return List.of(funding(bank));
+        if (draw < 96) return List.of(funding(bank, nowMs));
         if (draw < 98) return List.of(new Operation.CloseDay(id(), day.getAsLong() + (chance(5) ? 1 : 0)));
         return List.of(new Operation.Cancel(id()));
     }
@@ -63,7 +77,11 @@ public final class RandomOperations {
 
     private Operation hold(int bank, long nowMs) {
         Reference reference = chance(2) ? reference() : Reference.NONE;
-        return remember(holds, new Operation.Hold(id(), account(bank), anyAccount(), amount(), soon(nowMs), reference));
+        UUID id = id();
+        long beyondMs = flawOf(id) == 0 ? 2 * YEAR_MS : 0;
+        return remember(
+                holds,
+                new Operation.Hold(id, account(bank), anyAccount(), amount(), soon(nowMs) + beyondMs, reference));
     }
 
     private Operation decision(int bank) {
@@ -74,11 +92,14 @@ public final class RandomOperations {
         // A hold to another bank is claimed for an account of this one, which must fail.
         var to = new AccountId(bank, hold.to().number());
         if (to.equals(hold.to()) && !chance(4)) holds.remove(hold);
+        UUID id = id();
+        Reference reference =
+                flawOf(id) == 0 ? new Reference("00") : flawOf(id) < 8 ? hold.reference() : Reference.NONE;
         return new Operation.HoldDecision(
-                kind, id(), hold.id(), hold.from(), to, chance(10) ? amount() : hold.amount());
+                kind, id, hold.id(), hold.from(), to, chance(10) ? amount() : hold.amount(), reference);
     }
 
-    private Operation funding(int bank) {
+    private Operation funding(int bank, long nowMs) {
         if (settlements.isEmpty() || chance(25)) {
             if (settlements.size() > 2) settlements.removeFirst();
             Kind kind = chance(2) ? Kind.ISSUE : Kind.REDEEM;
@@ -88,7 +109,19 @@ public final class RandomOperations {
         Operation.Funding terms = pick(settlements);
         Kind approval = terms.kind() == Kind.ISSUE ? Kind.APPROVE_ISSUE : Kind.APPROVE_REDEEM;
         Kind kind = terms.account().bank() == bank && !chance(4) ? terms.kind() : approval;
-        return new Operation.Funding(kind, id(), terms.account(), terms.amount(), terms.reference());
+        var funding = new Operation.Funding(kind, id(), terms.account(), terms.amount(), terms.reference());
+        if (!kind.isApproval()) return funding;
+        return switch (flawOf(funding.id())) {
+            case 0 -> funding;
+            case 1 -> treasuries.signed((bank + 1) % banks, funding, nowMs + YEAR_MS);
+            case 2 -> treasuries.signed(bank, funding, nowMs);
+            default -> treasuries.signed(bank, funding, nowMs + YEAR_MS);
+        };
+    }
+
+    /// One of sixteen, as random as the id.
+    private static int flawOf(UUID id) {
+        return (int) id.getLeastSignificantBits() & 15;
     }
 
     /// Only a new account is likely to be empty, so most closings go to those.

@@ -13,17 +13,24 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Consent;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.AccountState.Status;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// The rules of `docs/ledger.md` on plain maps, sharing no code with the replica. It is slow and obvious, for checking
-/// outcomes and balances on small ledgers. It leaves out the limits on open holds and approvals, and
-/// the limit on expiries in one block.
+/// outcomes and balances on small ledgers. It leaves out the limits on open holds, approvals and references, and
+/// on how many holds one block expires or shortens.
 public final class ReferenceLedger {
     private static final long APPROVAL_LIFE_MS = 7 * 24 * 3_600_000L;
 
@@ -34,28 +41,35 @@ public final class ReferenceLedger {
 
     private record Terms(boolean issue, AccountId account, long amount, Reference reference) {}
 
-    private final int banksThatMustAgree;
-    private final long accountsPerBank;
+    /// @param key the treasury key that signed it, or null under version 1
+    private record Approved(@Nullable PublicKey key, long untilMs) {}
+
+    private final SigningDomain domain;
     private final SortedMap<AccountId, Long> balances = new TreeMap<>();
     private final Map<AccountId, Status> statuses = new HashMap<>();
     private final Map<HoldName, Operation.Hold> holds = new LinkedHashMap<>();
-    private final Map<Terms, Map<Integer, Long>> approvedAt = new HashMap<>();
+    private final Map<Terms, Map<Integer, Approved>> approved = new HashMap<>();
+    private final Map<Integer, Long> opened = new HashMap<>();
+    private final Map<Integer, Long> checksRestoredAt = new HashMap<>();
     private final Set<Reference> settled = new HashSet<>();
     private final Set<Integer> closers = new HashSet<>();
     private final List<Posting> postings = new ArrayList<>();
-    private Set<Integer> suspended = Set.of();
+    private Roster roster;
+    private boolean isFirstVersion;
     private long day = 1;
 
-    public ReferenceLedger(Map<AccountId, Long> opening, int banksThatMustAgree, long accountsPerBank) {
-        this.banksThatMustAgree = banksThatMustAgree;
-        this.accountsPerBank = accountsPerBank;
+    public ReferenceLedger(Map<AccountId, Long> opening, Roster roster, int rulesVersion, SigningDomain domain) {
+        this.roster = roster;
+        this.isFirstVersion = rulesVersion == 1;
+        this.domain = domain;
         balances.putAll(opening);
         opening.keySet().forEach(account -> statuses.put(account, Status.OPEN));
     }
 
-    /// These banks' approvals and votes, also earlier ones, do not count until the next call.
-    public void suspend(Set<Integer> banks) {
-        suspended = Set.copyOf(banks);
+    /// What the next blocks are judged by.
+    public void govern(Roster next, int rulesVersion) {
+        roster = next;
+        isFirstVersion = rulesVersion == 1;
     }
 
     /// The outcomes of one applied batch, in a block of that time.
@@ -79,7 +93,10 @@ public final class ReferenceLedger {
                 .sorted(Comparator.comparingLong(Operation.Hold::expiresMs))
                 .toList();
         holds.values().removeIf(hold -> hold.expiresMs() < timeMs);
-        if (areEnough(closers)) {
+        long latestMs = latestExpiry(timeMs);
+        holds.replaceAll((_, h) -> new Operation.Hold(
+                h.id(), h.from(), h.to(), h.amount(), Math.min(h.expiresMs(), latestMs), h.reference()));
+        if (areEnough(closers, -1)) {
             closers.clear();
             day++;
         }
@@ -108,8 +125,28 @@ public final class ReferenceLedger {
         return day;
     }
 
-    private boolean areEnough(Set<Integer> banks) {
-        return banks.stream().filter(bank -> !suspended.contains(bank)).count() >= banksThatMustAgree;
+    private boolean areEnough(Set<Integer> banks, int beneficiary) {
+        List<Integer> standing = roster.banks().stream()
+                .filter(bank -> !bank.suspended() && (isFirstVersion || !bank.barred()))
+                .map(Bank::index)
+                .toList();
+        List<Integer> heard = standing.stream()
+                .filter(bank -> isFirstVersion || bank != beneficiary)
+                .toList();
+        long needed = roster.parameters().get(Parameter.FUNDING_APPROVALS);
+        if (!isFirstVersion) needed = Math.max(Math.min(needed, heard.size()), standing.size() / 3 + 1);
+        return heard.stream().filter(banks::contains).count()
+                >= Math.max(needed, roster.committee().faults() + 1);
+    }
+
+    private long latestExpiry(long timeMs) {
+        return isFirstVersion ? Long.MAX_VALUE : timeMs + roster.parameters().get(Parameter.HOLD_LIFE_MILLIS);
+    }
+
+    private boolean mayOpenAnother(int bank) {
+        long total = roster.parameters().get(Parameter.NEW_ACCOUNTS);
+        return opened.getOrDefault(bank, 0L) < total / roster.banks().size()
+                && opened.values().stream().reduce(0L, Long::sum) < total;
     }
 
     private List<Outcome> allOrNone(int bank, List<Operation> group, long timeMs) {
@@ -152,7 +189,11 @@ public final class ReferenceLedger {
             long owned = balances.keySet().stream()
                     .filter(other -> other.bank() == account.bank())
                     .count();
-            if (owned >= accountsPerBank) return Outcome.QUOTA_EXCEEDED;
+            if (owned >= roster.parameters().get(Parameter.ACCOUNTS_PER_BANK)) return Outcome.QUOTA_EXCEEDED;
+            if (!isFirstVersion) {
+                if (!mayOpenAnother(account.bank())) return Outcome.QUOTA_EXCEEDED;
+                opened.merge(account.bank(), 1L, Long::sum);
+            }
             balances.put(account, 0L);
         } else if (status == null) {
             return Outcome.UNKNOWN_ACCOUNT;
@@ -166,8 +207,17 @@ public final class ReferenceLedger {
         var name = new HoldName(hold.from().bank(), hold.id());
         return orElse(
                 refusal(hold.from(), hold.to(), hold.amount(), hold.expiresMs() < timeMs)
-                        .or(() -> when(holds.containsKey(name), Outcome.HOLD_EXISTS)),
-                () -> holds.put(name, hold));
+                        .or(() -> when(holds.containsKey(name), Outcome.HOLD_EXISTS))
+                        .or(() -> when(hold.expiresMs() > latestExpiry(timeMs), Outcome.EXPIRY_TOO_FAR)),
+                () -> holds.put(
+                        name,
+                        new Operation.Hold(
+                                hold.id(),
+                                hold.from(),
+                                hold.to(),
+                                hold.amount(),
+                                hold.expiresMs(),
+                                isFirstVersion ? Reference.NONE : hold.reference())));
     }
 
     private Outcome decide(Operation.HoldDecision decision, long timeMs) {
@@ -176,6 +226,8 @@ public final class ReferenceLedger {
         if (hold == null || hold.expiresMs() < timeMs || hold.amount() != decision.amount())
             return Outcome.UNKNOWN_HOLD;
         if (!hold.from().equals(decision.from()) || !hold.to().equals(decision.to())) return Outcome.UNKNOWN_HOLD;
+        if (!decision.reference().isEmpty() && !decision.reference().equals(hold.reference()))
+            return Outcome.UNKNOWN_HOLD;
         if (decision.kind() == Kind.VOID_HOLD) return orElse(Optional.empty(), () -> holds.remove(name));
         return orElse(cannotPay(hold.from()).or(() -> cannotBePaid(hold.to())), () -> {
             holds.remove(name);
@@ -189,12 +241,15 @@ public final class ReferenceLedger {
         boolean issue = funding.kind() == Kind.ISSUE || funding.kind() == Kind.APPROVE_ISSUE;
         AccountId account = funding.account();
         var terms = new Terms(issue, account, funding.amount(), funding.reference());
-        Map<Integer, Long> approvals = approvedAt.computeIfAbsent(terms, _ -> new HashMap<>());
-        if (funding.kind() == Kind.APPROVE_ISSUE || funding.kind() == Kind.APPROVE_REDEEM) {
-            return orElse(Optional.empty(), () -> approvals.put(bank, timeMs));
-        }
-        approvals.values().removeIf(at -> timeMs - at > APPROVAL_LIFE_MS);
-        if (!areEnough(approvals.keySet())) return Outcome.NOT_APPROVED;
+        Map<Integer, Approved> approvals = approved.computeIfAbsent(terms, _ -> new HashMap<>());
+        if (funding.kind().isApproval()) return approve(bank, funding, approvals, timeMs);
+        var counting = new HashSet<Integer>();
+        approvals.forEach((approver, approval) -> {
+            PublicKey key = roster.bank(approver).treasuryKey();
+            boolean isInForce = isFirstVersion || (key != null && key.equals(approval.key()));
+            if (isInForce && approval.untilMs() >= timeMs) counting.add(approver);
+        });
+        if (!areEnough(counting, account.bank())) return Outcome.NOT_APPROVED;
         Optional<Outcome> refusal = issue
                 ? cannotBePaid(account).or(() -> when(supply() + funding.amount() < 0, Outcome.OVERFLOW))
                 : cannotPay(account).or(() -> lacks(account, funding.amount()));
@@ -202,6 +257,25 @@ public final class ReferenceLedger {
             settled.add(funding.reference());
             post(account, issue ? funding.amount() : -funding.amount());
         });
+    }
+
+    private Outcome approve(int bank, Operation.Funding approval, Map<Integer, Approved> approvals, long timeMs) {
+        Consent consent = approval.consent();
+        long untilMs = Math.min(timeMs + APPROVAL_LIFE_MS, consent == null ? Long.MAX_VALUE : consent.expiresMs());
+        if (untilMs < timeMs) return Outcome.DEADLINE_PASSED;
+        PublicKey key = isFirstVersion ? null : roster.bank(bank).treasuryKey();
+        if (!isFirstVersion) {
+            if (approval.account().bank() == bank) return Outcome.OWN_ACCOUNT;
+            if (!roster.hasBank(approval.account().bank())) return Outcome.UNKNOWN_ACCOUNT;
+            if (consent == null || key == null) return Outcome.NOT_SIGNED;
+            long restoredAt = Math.max(timeMs, checksRestoredAt.getOrDefault(bank, 0L)) + 100;
+            if (restoredAt > timeMs + 256 * 100) return Outcome.QUOTA_EXCEEDED;
+            checksRestoredAt.put(bank, restoredAt);
+            if (!domain.verify(key, approval.terms(roster, consent.expiresMs()), consent.signature()))
+                return Outcome.NOT_SIGNED;
+        }
+        approvals.put(bank, new Approved(key, untilMs));
+        return Outcome.APPLIED;
     }
 
     private Optional<Outcome> refusal(AccountId from, AccountId to, long amount, boolean late) {

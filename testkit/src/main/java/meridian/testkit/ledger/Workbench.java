@@ -26,7 +26,9 @@ import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Address;
@@ -37,10 +39,13 @@ import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.Reader;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.Ledger;
+import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
+import meridian.replica.ledger.StateAssembler;
 
 /// One ledger with every bank's and member's keys, so that a test or a benchmark can make its blocks directly.
 /// The first seven banks hold the seats. Height 1 holds every bank's opening batch.
@@ -62,11 +67,21 @@ public final class Workbench {
     private long timeMs = 1_800_000_000_000L;
 
     public Workbench(long seed, int bankCount, OpeningBalances balances, Parameters parameters, Parallel parallel) {
+        this(Genesis.LATEST_RULES, seed, bankCount, balances, parameters, parallel);
+    }
+
+    public Workbench(
+            int rulesVersion,
+            long seed,
+            int bankCount,
+            OpeningBalances balances,
+            Parameters parameters,
+            Parallel parallel) {
         random = new SplittableRandom(seed);
         var founders = IntStream.range(0, bankCount)
-                .mapToObj(_ -> newBank().description())
+                .mapToObj(_ -> newBank().description().bank())
                 .toList();
-        genesis = Genesis.found("EUR", 2, balances.state(), parameters, founders, SCHEME);
+        genesis = new Genesis(rulesVersion, "EUR", 2, balances.state(), parameters, founders);
         committees.add(genesis.roster().committee());
         domain = genesis.domain(SCHEME);
         ledger = Ledger.open(genesis, SCHEME, balances, parallel);
@@ -92,6 +107,11 @@ public final class Workbench {
 
     public Signer payer(int bank) {
         return payers.get(bank);
+    }
+
+    /// The approval under the bank's first treasury key.
+    public Operation.Funding signed(int bank, Operation.Funding approval, long expiresMs) {
+        return approval.signedBy(SCHEME.signer(banks.get(bank).treasurySeed()), expiresMs, ledger.roster(), domain);
     }
 
     /// The time of the next block.
@@ -127,10 +147,42 @@ public final class Workbench {
         return ledger.execute(block(batches, List.of()));
     }
 
+    /// Executes a block with one batch, and gives its outcomes.
+    public List<Outcome> run(int bank, List<? extends Operation> operations) {
+        Outcomes outcomes = execute(List.of(batch(bank, operations))).proven().outcomes(0);
+        return IntStream.range(0, outcomes.size()).mapToObj(outcomes::get).toList();
+    }
+
+    public Outcome run(int bank, Operation operation) {
+        return run(bank, List.of(operation)).getFirst();
+    }
+
+    /// Executes the last block under the present rules, in which the banks switch to the latest.
+    public void switchRules() {
+        govern(new Change.SwitchRules(Genesis.LATEST_RULES, ledger.height() + 2));
+    }
+
+    /// A second ledger from a snapshot of this one, as a node that restarts has it.
+    public Ledger reloaded() {
+        try (var snapshot = ledger.snapshot()) {
+            var manifest = Manifest.read(new Reader(snapshot.manifest().encoded()), domain);
+            var assembler = new StateAssembler(manifest);
+            for (int i = 0; i < manifest.chunkCount(); i++) assembler.accept(i, snapshot.takeChunk(i));
+            return assembler.finish(Parallel.ONE_THREAD);
+        }
+    }
+
     /// Executes a block with one act that every bank has approved.
     public ExecutedBlock govern(Change change) {
         var proposal = new Proposal(random.nextLong(), timeMs + 60_000, change);
         return ledger.execute(block(List.of(), List.of(new Act.Governance(proposal, approvalsOf(proposal)).toBytes())));
+    }
+
+    /// Executes a block with an act that one bank makes alone.
+    public ExecutedBlock act(int bank, Change.Own change) {
+        var proposal = new Proposal(random.nextLong(), timeMs + 60_000, change);
+        var act = new Act.Governance(proposal, List.of(approvalOf(banks.get(bank), proposal)));
+        return ledger.execute(block(List.of(), List.of(act.toBytes())));
     }
 
     /// Executes a block that admits one more bank.
@@ -188,8 +240,13 @@ public final class Workbench {
 
     private List<Approval> approvalsOf(Signable subject) {
         return banks.subList(0, ledger.roster().banks().size()).stream()
-                .map(bank -> Approval.of(subject, bank.name(), SCHEME.signer(bank.governanceSeed()), domain))
+                .filter(bank -> !ledger.roster().requireBank(bank.name()).suspended())
+                .map(bank -> approvalOf(bank, subject))
                 .toList();
+    }
+
+    private Approval approvalOf(BankSecrets bank, Signable subject) {
+        return Approval.of(subject, bank.name(), SCHEME.signer(bank.governanceSeed()), domain);
     }
 
     private Signer newVoter() {

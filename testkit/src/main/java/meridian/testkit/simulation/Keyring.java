@@ -29,7 +29,8 @@ public final class Keyring {
     }
 
     void keep(BankSecrets bank) {
-        List.of(bank.paymentSeed(), bank.gatewaySeed(), bank.governanceSeed()).forEach(this::keep);
+        List.of(bank.paymentSeed(), bank.gatewaySeed(), bank.governanceSeed(), bank.treasurySeed())
+                .forEach(this::keep);
         bank.identitySeeds().values().forEach(this::keep);
     }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.client.Status;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.ledger.RandomOperations;
@@ -40,7 +41,19 @@ public final class Traffic {
         this.mix = mix;
         this.dice = consortium.newDice();
         this.operations = new RandomOperations(
-                dice, consortium.banks().size(), Founding.BUSY_ACCOUNTS, TYPICAL_AMOUNT, consortium.chain()::day);
+                dice,
+                consortium.banks().size(),
+                Founding.BUSY_ACCOUNTS,
+                TYPICAL_AMOUNT,
+                consortium.chain()::day,
+                this::signed);
+    }
+
+    private Operation.Funding signed(int bank, Operation.Funding approval, long expiresMs) {
+        PublicKey key = consortium.roster().bank(bank).treasuryKey();
+        if (key == null) return approval;
+        return approval.signedBy(
+                consortium.keyring().signerOf(key), expiresMs, consortium.roster(), consortium.domain());
     }
 
     /// Adds these banks, each with this many calls a second.

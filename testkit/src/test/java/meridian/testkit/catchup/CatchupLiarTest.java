@@ -206,7 +206,7 @@ class CatchupLiarTest {
                 null);
         Effects effects = results.feeds().effects();
         var feeds = new FeedResults(
-                new Effects(effects.balances(), effects.expired(), 1),
+                new Effects(effects.balances(), effects.expired(), 1, List.of()),
                 results.feeds().extended());
         return new StoredBlock(
                 real.block(), new BlockResults(commit, results.history(), summary, results.batches(), feeds), null);

@@ -135,7 +135,7 @@ class StatementsApiTest {
     }
 
     private static void close(int day) throws Exception {
-        for (String bank : List.of("B03", "B02", "B01")) {
+        for (String bank : List.of("B02", "B01")) {
             apply(
                     bank + "/treasury",
                     "/v1/operations",

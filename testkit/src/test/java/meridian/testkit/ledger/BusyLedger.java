@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
@@ -44,18 +46,22 @@ final class BusyLedger {
     private final RandomOperations traffic;
 
     BusyLedger(long seed) {
+        this(Genesis.LATEST_RULES, seed);
+    }
+
+    BusyLedger(int rulesVersion, long seed) {
         this.seed = seed;
         random = new SplittableRandom(seed);
         // One approval is too few for seven members, so f+1 must take its place.
         var parameters =
                 Parameters.defaults().with(Parameter.ACCOUNTS_PER_BANK, QUOTA).with(Parameter.FUNDING_APPROVALS, 1);
-        bench = new Workbench(seed, BANKS, BALANCES, parameters, Parallel.ONE_THREAD);
+        bench = new Workbench(rulesVersion, seed, BANKS, BALANCES, parameters, Parallel.ONE_THREAD);
         var opening = new TreeMap<AccountId, Long>();
         for (int bank = 0; bank < BANKS; bank++) {
             for (int number = 1; number <= ACCOUNTS_PER_BANK; number++) opening.put(new AccountId(bank, number), 1000L);
         }
-        model = new ReferenceLedger(opening, 3, QUOTA);
-        traffic = new RandomOperations(random, BANKS, ACCOUNTS_PER_BANK, 200, model::day);
+        model = new ReferenceLedger(opening, ledger().roster(), rulesVersion, bench.domain());
+        traffic = new RandomOperations(random, BANKS, ACCOUNTS_PER_BANK, 200, model::day, bench::signed);
         blocks.add(bench.openings());
     }
 
@@ -72,7 +78,15 @@ final class BusyLedger {
         return this;
     }
 
+    /// Has the banks switch to the latest rules a few blocks from now.
+    BusyLedger switchRules() {
+        blocks.add(bench.govern(new Change.SwitchRules(Genesis.LATEST_RULES, ledger().height() + 3)));
+        model.endBlock(bench.timeMs());
+        return this;
+    }
+
     ExecutedBlock step() {
+        model.govern(ledger().roster(), ledger().membership().rules().at(ledger().height() + 1));
         bench.pass(random.nextInt(50) == 0 ? 4 * 24 * 3_600_000L : random.nextInt(300));
         List<Batch> batches =
                 IntStream.range(0, random.nextInt(6)).mapToObj(_ -> batch()).toList();

@@ -47,7 +47,9 @@ class ExecutionTest {
     void everyOutcomeAndProvenBalanceAgreesWithThePlainModel() {
         var seen = EnumSet.noneOf(Outcome.class);
         for (long seed = 1; seed <= 12; seed++) {
-            var busy = new BusyLedger(seed).run(200);
+            var busy = seed % 3 == 0
+                    ? new BusyLedger(1, seed).run(100).switchRules().run(100)
+                    : new BusyLedger(seed).run(200);
             seen.addAll(busy.outcomesSeen);
             for (int bank = 0; bank <= BusyLedger.BANKS; bank++) {
                 for (long number = -2; number < 6 * BusyLedger.ACCOUNTS_PER_BANK; number++) {
@@ -195,7 +197,7 @@ class ExecutionTest {
         Ledger replayed = Ledger.open(busy.genesis(), Workbench.SCHEME, balances, Parallel.ONE_THREAD);
         replayed.execute(busy.openings().block());
         var random = new SplittableRandom(3);
-        var traffic = new RandomOperations(random, 7, 20_000, 200, () -> 1);
+        var traffic = new RandomOperations(random, 7, 20_000, 200, () -> 1, busy::signed);
         int unrooted = 0;
         for (int height = 2; height <= 40; height++) {
             busy.pass(random.nextInt(20));

@@ -83,7 +83,8 @@ final class Vectors {
         run("hold", 0, hold, new Operation.Hold(id(), ALICE, BOB, 300, later, Reference.NONE));
         run("post-hold", 1, new Operation.HoldDecision(Kind.POST_HOLD, id(), hold.id(), ALICE, BOB, 700));
         for (int bank = 2; bank < 5; bank++) {
-            run("approve-issue", bank, new Operation.Funding(Kind.APPROVE_ISSUE, id(), BOB, 1L << 60, REFERENCE));
+            var approval = new Operation.Funding(Kind.APPROVE_ISSUE, id(), BOB, 1L << 60, REFERENCE);
+            run("approve-issue", bank, bench.signed(bank, approval, later));
         }
         run("issue", 1, new Operation.Funding(Kind.ISSUE, id(), BOB, 1L << 60, REFERENCE));
         run("close-day", 1, new Operation.CloseDay(id(), 1));

@@ -95,7 +95,14 @@ class BusinessDayTest {
 
     private void openAndFund() throws Exception {
         command("account open " + PARTIES);
-        for (String bank : BANKS.subList(2, 4)) send(bank, funding("approve_issue"), "applied");
+        for (String bank : BANKS.subList(2, 5)) send(bank, funding("approve_issue"), "not_signed");
+        send("B01", funding("approve_issue"), "own_account");
+        for (String bank : BANKS.subList(2, 4)) {
+            String signed =
+                    command("funding approve-issue " + CUSTOMER + " 500.00 --reference 0102 --print --bank " + bank);
+            send(bank, (ObjectNode) Json.parse(signed.getBytes(UTF_8)), "applied");
+        }
+        cluster.run("bank rotate-key treasury --bank B05").succeeded();
         send("B01", funding("issue"), "not_approved");
         command("funding approve-issue " + CUSTOMER + " 500.00 --reference 0102 --bank B05");
         command("funding issue " + CUSTOMER + " 500.00 --reference 0102");
@@ -131,7 +138,7 @@ class BusinessDayTest {
     private void postOneHoldAndVoidAnother() throws Exception {
         for (String decision : List.of("void", "post")) {
             UUID id = randomUUID();
-            command("hold place " + PARTIES + " 60.00 --id " + id + " --until "
+            command("hold place " + PARTIES + " 60.00 --reference c0de --id " + id + " --until "
                     + Instant.ofEpochMilli(timeMs() + 600_000));
             send("B01", payment("transfer", CUSTOMER, SHOP, "40.01"), "insufficient_funds");
             command("hold " + decision + " " + PARTIES + " 60.00 --hold " + id);
@@ -174,8 +181,10 @@ class BusinessDayTest {
                 rows(cluster.run("day statement 1 B02").succeeded()).stream()
                         .map(row -> row.get(1))
                         .toList());
+        assertTrue(cluster.run("day statement 1 B02").succeeded().contains(",60.00,460.00,c0de"));
         String camt =
                 cluster.run("day statement 1 " + SHOP + " --format camt.053").succeeded();
+        assertTrue(camt.contains(">c0de<"), camt);
         assertEquals(
                 List.of("CRDT 0.00", "CRDT 410.00", "CRDT 400.00", "CRDT 60.00", "DBIT 50.00"),
                 select(camt, "camt.053.001.08", "//Bal | //Ntry", "concat(CdtDbtInd, ' ', Amt)"));

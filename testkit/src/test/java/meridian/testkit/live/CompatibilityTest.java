@@ -90,7 +90,7 @@ class CompatibilityTest {
         String verdict = verify(proof).succeeded();
         assertTrue(verdict.contains(proven), verdict);
 
-        Files.writeString(proof, Files.readString(proof).replace(kind + "/1", kind + "/2"));
+        Files.writeString(proof, Files.readString(proof).replace(kind + "/1", kind + "/9"));
         verify(proof).failedWith("its version is unknown");
     }
 

@@ -137,7 +137,10 @@ class GovernanceTest {
                 .filter(node -> !node.isUp())
                 .findFirst()
                 .orElseThrow();
-        assertTrue(String.valueOf(stopped.stopCause()).contains("needs version 2 of the rules"), stopped.stopCause());
+        assertTrue(
+                String.valueOf(stopped.stopCause())
+                        .contains("needs version " + (RulesVersion.KNOWN + 1) + " of the rules"),
+                stopped.stopCause());
     }
 
     private void enact(Change change, List<Bank> approvers) {

@@ -79,7 +79,7 @@ final class Sandbox implements AutoCloseable {
 
     Sandbox() {
         PublicKey votingKey = newKey().key();
-        var bank = new Bank(0, "B01", null, List.of(), List.of(gatewayKey.key()), newKey().key(), false, false);
+        var bank = new Bank(0, "B01", null, List.of(), List.of(gatewayKey.key()), newKey().key(), null, false, false);
         roster = new Roster(
                 List.of(bank),
                 List.of(

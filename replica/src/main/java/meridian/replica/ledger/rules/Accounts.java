@@ -9,16 +9,25 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.StateSummary;
+import meridian.protocol.roster.Parameter;
 import meridian.replica.ledger.tree.AccountTable;
+import meridian.replica.ledger.tree.RecordTree;
+import org.jspecify.annotations.Nullable;
 
 /// An account's life, and whether it may pay or be paid. Reserved amounts are in a second table, so that the many
 /// accounts without a hold pay nothing for them.
 final class Accounts {
-    private final AccountTable balances;
-    private final AccountTable held;
-    private final Postings postings;
+    /// The table of held amounts is rebuilt when it lists this many accounts more than twice the open holds. So each
+    /// hold pays a fixed part of the cost.
+    static final int SPARE_HELD_AMOUNTS = 65_536;
 
-    Accounts(AccountTable balances, AccountTable held, Postings postings) {
+    private final AccountTable balances;
+    private final Allowances allowances;
+    private final Postings postings;
+    private AccountTable held;
+
+    Accounts(AccountTable balances, AccountTable held, Allowances allowances, Postings postings) {
+        this.allowances = allowances;
         this.balances = balances;
         this.held = held;
         this.postings = postings;
@@ -37,10 +46,12 @@ final class Accounts {
         return balances.find(key, hint);
     }
 
-    Outcome open(long key, long quota) {
+    Outcome open(long key, Law law) {
         long slot = find(key);
         if (slot != NO_SLOT) return isClosed(slot) ? Outcome.ACCOUNT_CLOSED : Outcome.ACCOUNT_EXISTS;
-        if (balances.count(AccountId.bankOf(key)) >= quota) return Outcome.QUOTA_EXCEEDED;
+        int bank = AccountId.bankOf(key);
+        if (balances.count(bank) >= law.get(Parameter.ACCOUNTS_PER_BANK)) return Outcome.QUOTA_EXCEEDED;
+        if (!allowances.takeAccount(bank, law)) return Outcome.QUOTA_EXCEEDED;
         balances.insert(key, 0);
         return Outcome.APPLIED;
     }
@@ -102,6 +113,22 @@ final class Accounts {
         long heldSlot = held.find(key);
         if (heldSlot == NO_SLOT) heldSlot = held.insert(key, 0);
         balances.setFlag(slot, HELD, held.add(heldSlot, change) > 0);
+    }
+
+    /// Forgets the accounts whose holds have all ended, if they are many.
+    ///
+    /// @return the tree that the held amounts have moved to, or null if they have not
+    @Nullable
+    RecordTree compactHeld(int openHolds) {
+        if (held.count() <= 2L * openHolds + SPARE_HELD_AMOUNTS) return null;
+        var tree = new RecordTree(Table.HELD.recordBytes());
+        held = held.withoutZeros(tree);
+        return tree;
+    }
+
+    /// All accounts, the closed ones included.
+    long count() {
+        return balances.count();
     }
 
     AccountProof prove(AccountId account, StateSummary summary) {

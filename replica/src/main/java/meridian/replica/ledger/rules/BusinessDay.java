@@ -1,7 +1,6 @@
 package meridian.replica.ledger.rules;
 
 import meridian.protocol.operation.Outcome;
-import meridian.protocol.roster.Roster;
 
 /// The open business day. It ends with the first block after which enough banks have voted to close it, so every
 /// posting lies in exactly one day and traffic never stops.
@@ -26,11 +25,7 @@ final class BusinessDay {
     }
 
     /// The day that ends with this block, or 0.
-    long closeIfAgreed(Roster roster) {
-        int votes = 0;
-        for (int bank = 0; bank < banks.size(); bank++) {
-            if (banks.get(bank).votedDay() == day && !roster.bank(bank).suspended()) votes++;
-        }
-        return votes > 0 && votes >= Rules.banksThatMustAgree(roster) ? day++ : 0;
+    long closeIfAgreed(Law law) {
+        return law.isAgreed(bank -> banks.get(bank).votedDay() == day, Law.NO_BENEFICIARY) ? day++ : 0;
     }
 }

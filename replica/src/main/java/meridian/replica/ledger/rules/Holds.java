@@ -1,12 +1,15 @@
 package meridian.replica.ledger.rules;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.Effects;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.ledger.tree.ExpiringTable;
@@ -14,7 +17,8 @@ import meridian.replica.ledger.tree.RecordTree;
 
 /// Money that stays in the payer's balance but cannot be spent, until the payee's bank decides or the hold expires.
 final class Holds {
-    static final int MAX_PER_BANK = 100_000;
+    private static final int MAX_PER_BANK_IN_VERSION_1 = 100_000;
+    private static final int MAX_SHORTENED_PER_BLOCK = 1024;
 
     record Hold(UUID id, long fromKey, long toKey, long amount, long expiresMs) implements ExpiringTable.Entry {
         static final int BYTES = 48;
@@ -38,14 +42,20 @@ final class Holds {
     private final ExpiringTable<Hold> open;
     private final Accounts accounts;
     private final Transfers transfers;
+    private final Postings postings;
 
-    Holds(RecordTree tree, Accounts accounts, Transfers transfers) {
+    Holds(RecordTree tree, Accounts accounts, Transfers transfers, Postings postings) {
         this.open = new ExpiringTable<>(tree, Hold::read);
         this.accounts = accounts;
         this.transfers = transfers;
+        this.postings = postings;
     }
 
-    Outcome place(OperationCursor operation, long timeMs) {
+    int count() {
+        return open.size();
+    }
+
+    Outcome place(OperationCursor operation, Law law) {
         var hold = new Hold(
                 operation.id(),
                 operation.accountKey(),
@@ -54,11 +64,12 @@ final class Holds {
                 operation.deadlineMs());
         long payer = accounts.find(hold.fromKey());
         long payee = accounts.find(hold.toKey());
-        Outcome outcome = transfers.check(operation, payer, payee, timeMs);
+        Outcome outcome = transfers.check(operation, payer, payee, law.timeMs());
         if (outcome != Outcome.APPLIED) return outcome;
         if (open.get(hold.key()) != null) return Outcome.HOLD_EXISTS;
-        if (open.count(operation.bank()) >= MAX_PER_BANK) return Outcome.QUOTA_EXCEEDED;
-        open.put(hold);
+        if (hold.expiresMs() > latestExpiry(law)) return Outcome.EXPIRY_TOO_FAR;
+        if (isFull(operation.bank(), law)) return Outcome.QUOTA_EXCEEDED;
+        open.put(hold, law.isFirstVersion() ? Reference.NONE : operation.reference());
         accounts.reserve(payer, hold.fromKey(), hold.amount());
         accounts.post(payer, 0);
         accounts.post(payee, 0);
@@ -73,30 +84,57 @@ final class Holds {
             Outcome parties = accounts.asParties(accounts.find(hold.fromKey()), accounts.find(hold.toKey()));
             if (parties != Outcome.APPLIED) return parties;
         }
-        open.remove(hold.key());
         settle(hold, post ? hold.amount() : 0);
         return Outcome.APPLIED;
     }
 
     List<Effects.ExpiredHold> expire(long timeMs) {
-        List<Hold> expired = open.removeExpired(timeMs, Effects.MAX_EXPIRED);
-        expired.forEach(hold -> settle(hold, 0));
-        return expired.stream()
-                .map(hold -> new Effects.ExpiredHold(hold.id(), hold.fromKey(), hold.toKey(), hold.amount()))
-                .toList();
+        var expired = new ArrayList<Effects.ExpiredHold>();
+        while (expired.size() < Effects.MAX_EXPIRED) {
+            Hold hold = open.earliestBefore(timeMs);
+            if (hold == null) break;
+            settle(hold, 0);
+            expired.add(new Effects.ExpiredHold(hold.id(), hold.fromKey(), hold.toKey(), hold.amount()));
+        }
+        return List.copyOf(expired);
+    }
+
+    /// Gives the longest life that is allowed, from now, to holds that were placed when a longer one was.
+    void shortenOverlong(Law law) {
+        long latestMs = latestExpiry(law);
+        for (int shortened = 0; shortened < MAX_SHORTENED_PER_BLOCK; shortened++) {
+            Hold hold = open.latestAfter(latestMs);
+            if (hold == null) return;
+            open.put(
+                    new Hold(hold.id(), hold.fromKey(), hold.toKey(), hold.amount(), latestMs),
+                    open.referenceOf(hold.key()));
+        }
+    }
+
+    private static long latestExpiry(Law law) {
+        return law.isFirstVersion() ? Long.MAX_VALUE : law.after(law.get(Parameter.HOLD_LIFE_MILLIS));
+    }
+
+    private boolean isFull(int bank, Law law) {
+        if (law.isFirstVersion()) return open.count(bank) >= MAX_PER_BANK_IN_VERSION_1;
+        long total = law.get(Parameter.OPEN_HOLDS);
+        return open.count(bank) >= law.shareOf(total) || open.size() >= total;
     }
 
     private void settle(Hold hold, long paid) {
+        postings.noteEndOfHold(open.referenceOf(hold.key()));
+        open.remove(hold.key());
         long payer = accounts.find(hold.fromKey());
         accounts.reserve(payer, hold.fromKey(), -hold.amount());
         accounts.post(payer, -paid);
         accounts.post(accounts.find(hold.toKey()), paid);
     }
 
-    private static boolean repeatsTerms(OperationCursor decision, Hold hold) {
+    private boolean repeatsTerms(OperationCursor decision, Hold hold) {
         return hold.fromKey() == decision.counterpartyKey()
                 && hold.toKey() == decision.accountKey()
-                && hold.amount() == decision.amount();
+                && hold.amount() == decision.amount()
+                && (decision.referenceBytes() == 0 || decision.reference().equals(open.referenceOf(hold.key())));
     }
 
     private static ExpiringTable.Key keyOf(long fromKey, UUID id) {

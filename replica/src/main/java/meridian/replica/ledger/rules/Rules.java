@@ -1,17 +1,22 @@
 package meridian.replica.ledger.rules;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.Effects;
+import meridian.protocol.proof.FeedEntries;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Parameter;
-import meridian.protocol.roster.Roster;
+import meridian.protocol.roster.Parameters;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.ledger.tree.AccountTable;
 import meridian.replica.ledger.tree.RecordTree;
@@ -21,22 +26,33 @@ public final class Rules {
     private static final int PREFETCHED_OPERATIONS = 128;
 
     private final Postings postings = new Postings();
+    private final Map<Table, RecordTree> trees = new EnumMap<>(Table.class);
     private final Banks banks;
+    private final Allowances allowances;
     private final AccountTable balances;
     private final Accounts accounts;
     private final Transfers transfers;
     private final Holds holds;
+    private final Approvals approvals;
     private final Funding funding;
     private final BusinessDay businessDay;
 
-    public Rules(Function<Table, RecordTree> trees, Banks banks, long supply, long day) {
+    public Rules(Function<Table, RecordTree> treeOf, Banks banks, long supply, long day) {
+        for (Table table : Table.values()) trees.put(table, treeOf.apply(table));
         this.banks = banks;
-        balances = new AccountTable(trees.apply(Table.ACCOUNTS));
-        accounts = new Accounts(balances, new AccountTable(trees.apply(Table.HELD)), postings);
+        allowances = new Allowances(banks);
+        balances = new AccountTable(tree(Table.ACCOUNTS));
+        accounts = new Accounts(balances, new AccountTable(tree(Table.HELD)), allowances, postings);
         transfers = new Transfers(accounts, postings);
-        holds = new Holds(trees.apply(Table.HOLDS), accounts, transfers);
-        funding = new Funding(trees.apply(Table.APPROVALS), trees.apply(Table.SETTLEMENTS), accounts, supply);
+        holds = new Holds(tree(Table.HOLDS), accounts, transfers, postings);
+        approvals = new Approvals(tree(Table.APPROVALS), allowances);
+        funding = new Funding(approvals, tree(Table.SETTLEMENTS), accounts, supply);
         businessDay = new BusinessDay(banks, day);
+    }
+
+    /// It may be another after [#endBlock].
+    public RecordTree tree(Table table) {
+        return Objects.requireNonNull(trees.get(table));
     }
 
     /// Makes room for the banks that have joined.
@@ -60,13 +76,14 @@ public final class Rules {
 
     /// Starts a block of at most so many operations.
     ///
-    /// @return where [Effects#balances] will gather. Those of a batch are final once it has been applied
-    public byte[] beginBlock(int operations) {
-        return postings.begin(operations);
+    /// @return lists the block's feed entries to the sink, and may be given each batch once that has been applied
+    public FeedEntries beginBlock(int operations, FeedEntries.Sink sink) {
+        return postings.begin(operations, sink);
     }
 
     /// Applies a batch that is at the head of its bank's chain.
-    public Outcomes apply(Batch batch, long[] hints, Roster roster, long timeMs) {
+    public Outcomes apply(Batch batch, long[] hints, Law law) {
+        long timeMs = law.timeMs();
         var outcomes = new byte[batch.count()];
         var operation = new OperationCursor(batch.bank(), batch.operations());
         int prefetched = 0;
@@ -78,7 +95,7 @@ public final class Rules {
             if (operation.linked()) {
                 position = transfers.applyLinked(operation, timeMs, outcomes, position);
             } else {
-                outcomes[position] = apply(operation, hints[2 * position], hints[2 * position + 1], roster, timeMs)
+                outcomes[position] = apply(operation, hints[2 * position], hints[2 * position + 1], law)
                         .code();
                 position++;
             }
@@ -87,10 +104,22 @@ public final class Rules {
     }
 
     /// What follows a block's last operation: expiries, then perhaps the end of the day.
-    public Effects endBlock(Roster roster, long timeMs) {
-        List<Effects.ExpiredHold> expired = holds.expire(timeMs);
-        funding.lapse(timeMs);
-        return new Effects(postings.take(), expired, businessDay.closeIfAgreed(roster));
+    public Effects endBlock(Law law) {
+        List<Effects.ExpiredHold> expired = holds.expire(law.timeMs());
+        holds.shortenOverlong(law);
+        approvals.lapse(law.timeMs());
+        RecordTree held = law.isFirstVersion() ? null : accounts.compactHeld(holds.count());
+        if (held != null) trees.put(Table.HELD, held);
+        return postings.effects(expired, businessDay.closeIfAgreed(law));
+    }
+
+    /// How large the state can grow under version 2 of the rules and these parameters.
+    public StateBound bound(Parameters parameters) {
+        long newAccounts = Math.max(0, parameters.get(Parameter.NEW_ACCOUNTS) - allowances.accountsOpened());
+        return new StateBound(
+                accounts.count() + newAccounts,
+                Math.max(holds.count(), parameters.get(Parameter.OPEN_HOLDS)),
+                Math.max(tree(Table.SETTLEMENTS).size(), parameters.get(Parameter.FUNDING_REFERENCES)));
     }
 
     public long supply() {
@@ -105,29 +134,20 @@ public final class Rules {
         return accounts.prove(account, summary);
     }
 
-    /// Never so few that the liars could be all of them.
-    static long banksThatMustAgree(Roster roster) {
-        return Math.max(
-                roster.parameters().get(Parameter.FUNDING_APPROVALS),
-                roster.committee().faults() + 1);
-    }
-
-    private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Roster roster, long timeMs) {
+    private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Law law) {
+        long timeMs = law.timeMs();
         return switch (operation.kind()) {
             case TRANSFER -> transfers.apply(operation, ownHint, otherHint, timeMs);
             case CANCEL -> Outcome.CANCELLED;
-            case OPEN ->
-                accounts.open(operation.accountKey(), roster.parameters().get(Parameter.ACCOUNTS_PER_BANK));
+            case OPEN -> accounts.open(operation.accountKey(), law);
             case FREEZE -> accounts.setFrozen(operation.accountKey(), true);
             case UNFREEZE -> accounts.setFrozen(operation.accountKey(), false);
             case CLOSE -> accounts.close(operation.accountKey());
-            case HOLD -> holds.place(operation, timeMs);
+            case HOLD -> holds.place(operation, law);
             case POST_HOLD -> holds.decide(operation, true, timeMs);
             case VOID_HOLD -> holds.decide(operation, false, timeMs);
-            case APPROVE_ISSUE -> funding.approve(operation, true, timeMs);
-            case APPROVE_REDEEM -> funding.approve(operation, false, timeMs);
-            case ISSUE -> funding.settle(operation, true, roster, timeMs);
-            case REDEEM -> funding.settle(operation, false, roster, timeMs);
+            case APPROVE_ISSUE, APPROVE_REDEEM, ISSUE, REDEEM ->
+                funding.apply(operation.bank(), (Operation.Funding) operation.operation(), law);
             case CLOSE_DAY -> businessDay.vote(operation.bank(), operation.amount());
         };
     }

@@ -9,7 +9,7 @@ public enum Table {
     ACCOUNTS(AccountLeaf.BYTES),
     HELD(AccountLeaf.BYTES),
     HOLDS(1 + Holds.Hold.BYTES),
-    APPROVALS(1 + Funding.Approval.BYTES),
+    APPROVALS(1 + Approvals.Approval.BYTES),
     SETTLEMENTS(Funding.SETTLEMENT_BYTES);
 
     private final int recordBytes;

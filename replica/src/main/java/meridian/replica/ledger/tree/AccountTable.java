@@ -51,6 +51,25 @@ public final class AccountTable {
         return counts[bank];
     }
 
+    /// The accounts of all banks.
+    public long count() {
+        return Arrays.stream(counts).sum();
+    }
+
+    /// A table in an empty tree, of the same banks and of those accounts whose amount is not zero.
+    public AccountTable withoutZeros(RecordTree empty) {
+        var copy = new AccountTable(empty);
+        copy.coverBanks(counts.length);
+        for (int leaf = 0; leaf < tree.size(); leaf++) {
+            int bank = AccountId.bankOf(AccountLeaf.firstKey(tree.page(leaf), tree.offset(leaf)));
+            for (int position = 0; position < AccountLeaf.count(tree.page(leaf), tree.offset(leaf)); position++) {
+                long slot = slot(leaf, position);
+                if (amount(slot) != 0) copy.insert(AccountId.key(bank, numberIn(slot)), amount(slot));
+            }
+        }
+        return copy;
+    }
+
     public long find(long key) {
         long slot = runs.slotOf(key);
         return slot == NO_SLOT && isCovered(key) ? findIn(directory.floor(key), key) : slot;

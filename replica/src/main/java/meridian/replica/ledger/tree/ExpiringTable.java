@@ -1,22 +1,23 @@
 package meridian.replica.ledger.tree;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import org.jspecify.annotations.Nullable;
 
 /// Entries that a bank names and that lapse on ledger time. Each takes the lowest free record of a tree: a byte 1,
-/// then its encoding. The indexes are derived from the records, so a node that loaded them decides as any other.
+/// then its encoding. An entry's reference takes one more: a byte 2, the number of the entry's record, then the
+/// reference.
+/// The indexes are derived from the records, so a node that loaded them decides as any other.
 public final class ExpiringTable<E extends ExpiringTable.Entry> {
     /// Has an encoding of a fixed size.
     public interface Entry extends Writable {
@@ -34,7 +35,11 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
             .thenComparingLong(key -> key.name().c())
             .thenComparingLong(key -> key.name().d());
 
-    private record Placed<E extends Entry>(int record, E entry) {}
+    private static final byte ENTRY = 1;
+    private static final byte REFERENCE = 2;
+    private static final int NO_RECORD = -1;
+
+    private record Placed<E extends Entry>(int record, E entry, int referenceRecord) {}
 
     private final RecordTree tree;
     private final BitSet used = new BitSet();
@@ -47,10 +52,22 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
     /// Takes over a tree that is empty or was checked against a state root.
     public ExpiringTable(RecordTree tree, Function<Reader, E> read) {
         this.tree = tree;
+        var referenceRecords = new int[tree.size()];
+        Arrays.fill(referenceRecords, NO_RECORD);
         for (int record = 0; record < tree.size(); record++) {
             var in = new Reader(tree.copyOf(record));
-            if (in.bool()) index(new Placed<>(record, in.whole(read)));
+            int tag = in.u8();
+            used.set(record, tag != 0);
+            if (tag == REFERENCE) referenceRecords[in.u32()] = record;
         }
+        for (int record = 0; record < tree.size(); record++) {
+            var in = new Reader(tree.copyOf(record));
+            if (in.u8() == ENTRY) index(new Placed<>(record, in.whole(read), referenceRecords[record]));
+        }
+    }
+
+    public int size() {
+        return byKey.size();
     }
 
     public int count(int bank) {
@@ -62,45 +79,69 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
         return placed == null ? null : placed.entry();
     }
 
+    public Reference referenceOf(Key key) {
+        Placed<E> placed = byKey.get(key);
+        if (placed == null || placed.referenceRecord() == NO_RECORD) return Reference.NONE;
+        var in = new Reader(tree.copyOf(placed.referenceRecord()));
+        in.raw(1 + Integer.BYTES);
+        return Reference.read(in);
+    }
+
     /// Adds an entry, in place of any with the same key.
     public void put(E entry) {
+        put(entry, Reference.NONE);
+    }
+
+    public void put(E entry, Reference reference) {
         remove(entry.key());
-        int record = used.nextClearBit(0);
-        if (record == tree.size()) tree.append();
-        byte[] bytes = entry.encoded();
-        byte[] page = tree.edit(record);
-        page[tree.offset(record)] = 1;
-        System.arraycopy(bytes, 0, page, tree.offset(record) + 1, bytes.length);
-        index(new Placed<>(record, entry));
+        int record = fill(ENTRY, entry);
+        int referenceRecord = reference.isEmpty()
+                ? NO_RECORD
+                : fill(REFERENCE, out -> out.u32(record).put(reference));
+        index(new Placed<>(record, entry, referenceRecord));
     }
 
     public void remove(Key key) {
         Placed<E> placed = byKey.remove(key);
         if (placed == null) return;
         byExpiry.remove(placed);
-        used.clear(placed.record());
         countByBank.merge(key.bank(), -1, Integer::sum);
-        int at = tree.offset(placed.record());
-        Arrays.fill(tree.edit(placed.record()), at, at + tree.recordBytes(), (byte) 0);
+        free(placed.record());
+        if (placed.referenceRecord() != NO_RECORD) free(placed.referenceRecord());
     }
 
-    /// Removes and returns up to `limit` entries that expired before this time, the earliest first.
-    public List<E> removeExpired(long timeMs, int limit) {
-        var expired = new ArrayList<E>();
-        while (expired.size() < limit
-                && !byExpiry.isEmpty()
-                && byExpiry.first().entry().expiresMs() < timeMs) {
-            E entry = byExpiry.first().entry();
-            remove(entry.key());
-            expired.add(entry);
-        }
-        return expired;
+    /// The entry that expires first, if that is before this time.
+    public @Nullable E earliestBefore(long timeMs) {
+        E entry = byExpiry.isEmpty() ? null : byExpiry.first().entry();
+        return entry != null && entry.expiresMs() < timeMs ? entry : null;
+    }
+
+    /// The entry that expires last, if that is after this time.
+    public @Nullable E latestAfter(long timeMs) {
+        E entry = byExpiry.isEmpty() ? null : byExpiry.last().entry();
+        return entry != null && entry.expiresMs() > timeMs ? entry : null;
+    }
+
+    private int fill(byte tag, Writable content) {
+        int record = used.nextClearBit(0);
+        if (record == tree.size()) tree.append();
+        used.set(record);
+        byte[] bytes = content.encoded();
+        byte[] page = tree.edit(record);
+        page[tree.offset(record)] = tag;
+        System.arraycopy(bytes, 0, page, tree.offset(record) + 1, bytes.length);
+        return record;
+    }
+
+    private void free(int record) {
+        used.clear(record);
+        int at = tree.offset(record);
+        Arrays.fill(tree.edit(record), at, at + tree.recordBytes(), (byte) 0);
     }
 
     private void index(Placed<E> placed) {
         byKey.put(placed.entry().key(), placed);
         byExpiry.add(placed);
-        used.set(placed.record());
         countByBank.merge(placed.entry().key().bank(), 1, Integer::sum);
     }
 }

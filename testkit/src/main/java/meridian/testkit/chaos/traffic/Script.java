@@ -9,7 +9,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import meridian.cli.consortium.OwnBank;
+import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.json.Json;
+import meridian.protocol.operation.Consent;
+import meridian.protocol.operation.Kind;
+import meridian.protocol.operation.Reference;
 import meridian.testkit.chaos.history.Plan;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Status;
@@ -106,15 +111,34 @@ final class Script {
         return read(payer, "/v1/ledger").required("time_ms").asLong();
     }
 
-    /// Every bank approves, which is enough under any parameters.
+    /// Every other bank approves, which is enough under any parameters.
     private void fund(String kind, Account account, long minorUnits) throws InterruptedException {
         String reference = HexFormat.of().toHexDigits(dice.nextLong());
         step(account, "not_approved", funding(kind, account, minorUnits, reference));
         for (Teller approver : tellers) {
-            step(new Account(approver, ""), APPLIED, funding("approve_" + kind, account, minorUnits, reference));
+            var sender = new Account(approver, "");
+            ObjectNode approval = funding("approve_" + kind, account, minorUnits, reference);
+            if (approver.bank() == account.teller().bank()) step(sender, "own_account", approval);
+            else step(sender, APPLIED, signed(approval, approver, minorUnits));
         }
         step(account, APPLIED, funding(kind, account, minorUnits, reference));
         step(account, "reference_used", funding(kind, account, minorUnits, reference));
+    }
+
+    private static ObjectNode signed(ObjectNode approval, Teller approver, long minorUnits) {
+        var terms = new Consent.Terms(
+                Json.oneOf(approval, "kind", Kind.values()),
+                text(approval, "account"),
+                minorUnits,
+                new Reference(text(approval, "reference")),
+                System.currentTimeMillis() + Duration.ofDays(1).toMillis());
+        var own = new OwnBank(
+                approver.api().cluster(),
+                approver.api().writer().get().bank(),
+                approver.genesis().domain(Ed25519.SCHEME));
+        Consent consent = terms.signedBy(own.treasuryKey(), own.domain());
+        return approval.put("expires_ms", consent.expiresMs())
+                .put("signature", consent.signature().toString());
     }
 
     /// Sends the operations until they have final answers, and records those beside the right ones.

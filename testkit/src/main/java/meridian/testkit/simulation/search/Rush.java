@@ -89,7 +89,7 @@ final class Rush {
     private Batch next(ChainHead head) {
         var account = new AccountId(gateway.bank(), 1);
         var late = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, LONG_REFERENCE, false);
-        int count = (int) dice.scale(100, Limits.BATCH_BYTES / Operations.MAX_BYTES);
+        int count = (int) dice.scale(100, Limits.BATCH_BYTES / Operations.MAX_TRANSFER_BYTES);
         return gateway.sign(head, Collections.nCopies(count, late));
     }
 

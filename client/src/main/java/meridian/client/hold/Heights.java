@@ -1,0 +1,44 @@
+package meridian.client.hold;
+
+import java.util.Map;
+import java.util.TreeMap;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+
+/// A set of heights, as ranges that neither overlap nor touch.
+final class Heights implements Writable {
+    private final TreeMap<Long, Long> lastByFirst = new TreeMap<>();
+
+    /// Adds a range of which no height is in the set yet.
+    void add(long first, long last) {
+        Map.Entry<Long, Long> below = lastByFirst.floorEntry(first);
+        Long endOfAbove = lastByFirst.remove(last + 1);
+        lastByFirst.put(
+                below != null && below.getValue() == first - 1 ? below.getKey() : first,
+                endOfAbove == null ? last : endOfAbove);
+    }
+
+    /// The highest height up to this one that is not in the set, or 0.
+    long highestMissing(long atMost) {
+        Map.Entry<Long, Long> range = lastByFirst.floorEntry(atMost);
+        return range != null && range.getValue() >= atMost ? range.getKey() - 1 : atMost;
+    }
+
+    /// The first height of the gap in which this missing height lies.
+    long startOfGap(long missing) {
+        Map.Entry<Long, Long> below = lastByFirst.floorEntry(missing);
+        return below == null ? 1 : below.getValue() + 1;
+    }
+
+    static Heights read(Reader in) {
+        var heights = new Heights();
+        while (in.remaining() > 0) heights.add(in.u64(), in.u64());
+        return heights;
+    }
+
+    @Override
+    public void write(Writer out) {
+        lastByFirst.forEach((first, last) -> out.u64(first).u64(last));
+    }
+}

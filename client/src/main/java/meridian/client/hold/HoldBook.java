@@ -1,0 +1,132 @@
+package meridian.client.hold;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import meridian.client.Feed;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.Handover;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/// Finds what became of the holds that a bank pays or is paid by.
+///
+/// It reads the bank's feed from the newest height back to the hold's placing, and keeps an index of what it has read.
+/// So a bank that never asks pays nothing, no height is read twice, and a gateway that was wiped finds a recent hold
+/// without reading all of history. Only an id that was never placed takes the whole feed, once.
+public final class HoldBook implements AutoCloseable {
+    /// In heights. Each further step back is twice as long.
+    private static final long FIRST_STEP = 256;
+
+    private final Gateway gateway;
+    private final Path folder;
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    // Guarded by the lock.
+    private @Nullable HoldIndex index;
+    private boolean closed;
+
+    /// @param data the gateway's data folder
+    public HoldBook(Gateway gateway, Path data) {
+        this.gateway = gateway;
+        this.folder = data.resolve("holds.1-" + gateway.genesis().hash() + "-" + gateway.bank());
+    }
+
+    /// Blocks until the answer is proven, at `minHeight` or above.
+    ///
+    /// @param payerBank the bank that placed the hold, since ids belong to their banks
+    /// @throws UnavailableException if the time runs out. What was read is kept, so asking again goes on from there
+    public HoldLookup find(int payerBank, UUID id, long minHeight, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        // Any balance proof gives a certified height together with the handovers that lead to it.
+        BalanceProof now = await(gateway.balance(new AccountId(gateway.bank(), 0), minHeight, timeout));
+        int lineage = (int) now.handovers().stream()
+                .filter(Handover.Restarted.class::isInstance)
+                .count();
+        if (!lock.tryLock(left(deadlineNanos).toNanos(), TimeUnit.NANOSECONDS)) throw stillReading();
+        try {
+            return new HoldLookup(search(lineage, payerBank, id, now.height(), deadlineNanos), now.height());
+        } catch (RocksDBException e) {
+            discardIndex();
+            throw new UnavailableException("the index of holds failed, and is begun anew: " + e.getMessage());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /// Call it once the gateway has stopped, which ends any search.
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            if (index != null) index.close();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private @Nullable HoldFate search(int lineage, int payerBank, UUID id, long asOf, long deadlineNanos)
+            throws RocksDBException {
+        if (closed) throw new UnavailableException("the gateway has stopped");
+        if (index == null) index = new HoldIndex(folder);
+        Heights read = index.heightsRead(lineage);
+        for (long step = FIRST_STEP; ; step = Math.min(2 * step, asOf)) {
+            long missing = read.highestMissing(asOf);
+            HoldFate fate = index.find(lineage, payerBank, id, asOf);
+            if (missing == 0 || (fate != null && fate.placed().height() > missing)) return fate;
+            for (long from = Math.max(read.startOfGap(missing), missing - step + 1); from <= missing; ) {
+                Feed page = await(gateway.feed(from, 0, missing, left(deadlineNanos)));
+                long through = Math.min(page.throughHeight(), missing);
+                if (through < from) continue;
+                List<FeedEntry> entries = page.entries().stream()
+                        .filter(entry -> entry.height() <= through)
+                        .toList();
+                read.add(from, through);
+                index.add(lineage, entries, read);
+                from = through + 1;
+            }
+        }
+    }
+
+    private void discardIndex() {
+        if (index != null) index.close();
+        index = null;
+        try (var options = new Options()) {
+            RocksDB.destroyDB(folder.toString(), options);
+        } catch (RocksDBException e) {
+            throw new UncheckedIOException(new IOException("cannot delete " + folder, e));
+        }
+    }
+
+    private static Duration left(long deadlineNanos) {
+        long nanos = deadlineNanos - System.nanoTime();
+        if (nanos <= 0) throw stillReading();
+        return Duration.ofNanos(nanos);
+    }
+
+    private static UnavailableException stillReading() {
+        return new UnavailableException("the feed is still being searched; ask again, and the search goes on");
+    }
+
+    private static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/// What became of a hold, read from the bank's proven feed.
+package meridian.client.hold;

@@ -1,0 +1,19 @@
+package meridian.protocol.proof;
+
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+
+/// The last number of a record of version 1, whose top bit was always clear and now says that more fields follow. So
+/// what was stored or hashed without those fields reads and hashes the same.
+record MarkedNumber(long number, boolean moreFollows) implements Writable {
+    static MarkedNumber read(Reader in) {
+        long bits = in.i64();
+        return new MarkedNumber(bits & Long.MAX_VALUE, bits < 0);
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(moreFollows ? number | Long.MIN_VALUE : number);
+    }
+}

@@ -1,0 +1,48 @@
+package meridian.replica.ledger.rules;
+
+import meridian.protocol.proof.BankState;
+import meridian.protocol.proof.BankState.Usage;
+import meridian.protocol.roster.Parameter;
+
+/// What each bank may still add to every node's memory and work.
+final class Allowances {
+    /// A check takes as long as a hundred transfers, and execution has one thread.
+    private static final int CHECKS_AT_ONCE = 256;
+
+    private static final long MILLIS_PER_CHECK = 100;
+
+    private final Banks banks;
+    private long accountsOpened;
+
+    Allowances(Banks banks) {
+        this.banks = banks;
+        accountsOpened = banks.all().stream()
+                .mapToLong(bank -> bank.usage().accountsOpened())
+                .sum();
+    }
+
+    /// By all banks, since version 2 of the rules began.
+    long accountsOpened() {
+        return accountsOpened;
+    }
+
+    boolean takeAccount(int bank, Law law) {
+        if (law.isFirstVersion()) return true;
+        BankState state = banks.get(bank);
+        Usage used = state.usage();
+        long total = law.get(Parameter.NEW_ACCOUNTS);
+        if (used.accountsOpened() >= law.shareOf(total) || accountsOpened >= total) return false;
+        banks.set(bank, state.withUsage(new Usage(used.accountsOpened() + 1, used.checksRestoredMs())));
+        accountsOpened++;
+        return true;
+    }
+
+    boolean takeSignatureCheck(int bank, Law law) {
+        BankState state = banks.get(bank);
+        Usage used = state.usage();
+        long owedMs = Math.max(0, used.checksRestoredMs() - law.timeMs()) + MILLIS_PER_CHECK;
+        if (owedMs > CHECKS_AT_ONCE * MILLIS_PER_CHECK) return false;
+        banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), law.after(owedMs))));
+        return true;
+    }
+}

@@ -1,0 +1,53 @@
+package meridian.replica.ledger.rules;
+
+import java.util.function.IntPredicate;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Roster;
+
+/// What one block's operations are judged by: the version of the rules at its height, and the roster before its acts.
+public record Law(int version, Roster roster, SigningDomain domain, long timeMs) {
+    static final int NO_BENEFICIARY = -1;
+
+    /// Version 1 is kept exactly, since history is replayed under it.
+    boolean isFirstVersion() {
+        return version == 1;
+    }
+
+    long get(Parameter parameter) {
+        return roster.parameters().get(parameter);
+    }
+
+    /// One bank's part of a bound on the whole ledger. Admitting a bank makes the parts smaller, and the state no
+    /// larger.
+    long shareOf(long total) {
+        return total / roster.banks().size();
+    }
+
+    /// The ledger time so much later, or the last that there is.
+    long after(long millis) {
+        return Math.min(timeMs, Long.MAX_VALUE - millis) + millis;
+    }
+
+    /// Whether enough banks agree to money entering or leaving, or to closing the day. Standing is judged now, and not
+    /// when a bank agreed.
+    ///
+    /// @param beneficiary the bank whose account is funded, which has no say
+    boolean isAgreed(IntPredicate agrees, int beneficiary) {
+        int standing = 0;
+        int asked = 0;
+        int agreeing = 0;
+        for (Bank bank : roster.banks()) {
+            if (isFirstVersion() ? bank.suspended() : !bank.isInGoodStanding()) continue;
+            standing++;
+            if (!isFirstVersion() && bank.index() == beneficiary) continue;
+            asked++;
+            if (agrees.test(bank.index())) agreeing++;
+        }
+        if (agreeing <= roster.committee().faults()) return false;
+        long set = get(Parameter.FUNDING_APPROVALS);
+        // The parameter alone never asks for more banks than have a say.
+        return isFirstVersion() ? agreeing >= set : 3 * agreeing > standing && agreeing >= Math.min(set, asked);
+    }
+}
