@@ -8,7 +8,7 @@ import { checkClaims, epochsOf, fileSchema } from "./file.js";
 import { type Offence, offenceOf, readAccusation } from "./offence.js";
 
 export type Misbehaviour = {
-  format: "meridian-misbehaviour/1";
+  format: `meridian-misbehaviour/${1 | 2}`;
   bank: string;
   culprit: string;
   offence: Offence;
@@ -23,11 +23,12 @@ export function verifyMisbehaviour(json: unknown, genesis: Genesis): Misbehaviou
   const offence = offenceOf(accusation);
   check(offence && first.seal.seat === second.seal.seat, "the two statements are no offence");
   const committee = epochsOf({ ledger, handovers }, genesis).committeeOf(first.epoch);
-  const signer = ({ seal, purpose, encoded }: typeof first) =>
-    signerOf(seal, signedBytes(purpose, ledger, encoded), committee);
+  const signer = ({ seal, type, version, encoded }: typeof first) =>
+    signerOf(seal, signedBytes(`${type}/${version}`, ledger, encoded), committee);
   signer(second);
   const { bank, node: culprit } = signer(first);
-  const misbehaviour = { format: "meridian-misbehaviour/1", bank, culprit, offence, epoch: first.epoch } as const;
+  const format = first.version > 1 || second.version > 1 ? "meridian-misbehaviour/2" : "meridian-misbehaviour/1";
+  const misbehaviour = { format, bank, culprit, offence, epoch: first.epoch } as const;
   checkClaims(claims, misbehaviour);
   return misbehaviour;
 }

@@ -6,7 +6,7 @@ import { type Misbehaviour, verifyMisbehaviour } from "./misbehaviour.js";
 import { type Receipt, verifyReceipt } from "./receipt.js";
 
 const formatSchema = z.object({
-  format: z.enum(["meridian-receipt/1", "meridian-balance/1", "meridian-misbehaviour/1"]),
+  format: z.enum(["meridian-receipt/1", "meridian-balance/1", "meridian-misbehaviour/1", "meridian-misbehaviour/2"]),
 });
 
 /** Checks a file's text with no network, and returns what it proves or throws `Unproven`. */
@@ -18,6 +18,7 @@ export function verify(text: string, genesis: Genesis): Receipt | Balance | Misb
     case "meridian-balance/1":
       return verifyBalance(json, genesis);
     case "meridian-misbehaviour/1":
+    case "meridian-misbehaviour/2":
       return verifyMisbehaviour(json, genesis);
   }
 }

@@ -56,6 +56,14 @@ export class Reader {
     return value;
   }
 
+  /** The first version of a value has no mark, and a later one begins with its number plus 128. */
+  version(newest: number): number {
+    if ((this.#input[this.#position] ?? 0) < 128) return 1;
+    const version = this.u8() - 128;
+    check(version > 1 && version <= newest, `unknown version ${version} of a value`);
+    return version;
+  }
+
   flag(): boolean {
     const value = this.u8();
     check(value <= 1, "a flag is neither 0 nor 1");

@@ -180,38 +180,19 @@ class CongestionTest {
         return batch;
     }
 
-    /// Carries on from its first proposal by hand, with the same batches in every block.
-    private static final class Padder implements Adversary {
-        private static final Duration INTERVAL = ofMillis(100);
-
+    /// Puts the same batches in every block.
+    private static final class Padder extends HandLeader {
         List<Batch> padding = List.of();
-        private @Nullable Proposal last;
+
+        Padder() {
+            super(ofMillis(100));
+        }
 
         @Override
-        public void outgoing(Peer to, Message message, Hands hands) {
-            if (message instanceof Proposal first && last == null) {
-                last = first;
-                tellMembers(first, hands);
-                hands.every(INTERVAL, () -> proposeNext(hands));
-            }
-            if (message instanceof Heartbeat heartbeat && !heartbeat.suspects()) hands.send(to, message);
-        }
-
-        private void proposeNext(Hands hands) {
-            Proposal before = requireNonNull(last);
-            BlockHeader parent = before.header();
-            List<Hash> hashes = padding.stream().map(Batch::hash).toList();
-            last = hands.propose(
-                    before.signed(),
-                    ChainEnd.at(parent).child(parent.timeMillis() + INTERVAL.toMillis(), hashes, List.of()));
-            tellMembers(last, hands);
-            padding.forEach(batch -> tellMembers(new RelayedBatch(batch), hands));
-        }
-
-        private static void tellMembers(Message message, Hands hands) {
-            for (var member : hands.roster().committee().members()) {
-                if (!member.name().equals(hands.name())) hands.send(new Peer.Node(member.name()), message);
-            }
+        Proposal step(Proposal before, Hands hands) {
+            Proposal next = proposeAfter(before, padding.stream().map(Batch::hash).toList(), List.of(), hands);
+            padding.forEach(batch -> Plots.tellMembers(new RelayedBatch(batch), hands));
+            return next;
         }
     }
 }

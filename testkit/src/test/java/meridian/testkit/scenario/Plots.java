@@ -1,5 +1,9 @@
 package meridian.testkit.scenario;
 
+import meridian.testkit.adversary.Hands;
+import meridian.protocol.message.Message;
+import meridian.protocol.committee.Peer;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
@@ -54,6 +58,12 @@ final class Plots {
         consortium.await(
                 "it takes effect",
                 () -> SwapTest.acts(consortium).stream().anyMatch(deed -> deed.startsWith(change.describe())));
+    }
+
+    static void tellMembers(Message message, Hands hands) {
+        for (var member : hands.roster().committee().members()) {
+            if (!member.name().equals(hands.name())) hands.send(new Peer.Node(member.name()), message);
+        }
     }
 
     static boolean isVote(Envelope envelope, Vote.Kind kind) {
