@@ -1,5 +1,13 @@
 package meridian.testkit.live;
 
+import meridian.protocol.proof.Handover;
+import java.util.HexFormat;
+import meridian.protocol.json.Json;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import meridian.protocol.wire.Reader;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -37,7 +45,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// guard nothing. Its genesis fixes the cluster's ports, from 13400 on, so test runs on one machine take turns.
 class CompatibilityTest {
     private static final Path ARCHIVE = Path.of("src/test/fixtures/1.0.0.zip");
-    private static final Path PORTS_LOCK =
+    private static final Path KILLED_ARCHIVE = Path.of("src/test/fixtures/1.0.0-killed.zip");
+private static final Path PORTS_LOCK =
             Path.of(System.getProperty("java.io.tmpdir"), "meridian-ports-13400-" + System.getProperty("user.name"));
     private static final UUID PAID = UUID.fromString("00000000-0000-4000-8000-000000000001");
 
@@ -48,7 +57,10 @@ class CompatibilityTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        try (var zip = FileSystems.newFileSystem(ARCHIVE);
+cluster = unpack(ARCHIVE, dir);
+}
+
+private static Cluster unpack(Path archive, Path dir) throws IOException { try (var zip = FileSystems.newFileSystem(archive);
                 var entries = Files.walk(zip.getPath(""))) {
             for (Path entry : entries.toList()) {
                 Path copy = dir.resolve(entry.toString());
@@ -60,7 +72,7 @@ class CompatibilityTest {
                 }
             }
         }
-        cluster = Cluster.open(dir.resolve("cluster"));
+        return Cluster.open(dir.resolve("cluster"));
     }
 
     @Test
@@ -76,10 +88,41 @@ class CompatibilityTest {
             assertEquals(403, live.post("B01", "/v1/snapshot", "").code(), "the recorded token only reads and pays");
             live.run("gateway backup B01 " + dir.resolve("by-the-new-token")).succeeded();
         }
-        // A process that cannot read its data repairs it from the others, which the balances would not show.
+        assertNothingWasRepaired(cluster);
+    }
+
+    /// `scripts/make-killed-fixture` recorded it. Three of the four members had locked height 105, and none knew it to be
+    /// final. So that block must be kept, and the next ends the epoch.
+    @Test
+    void whatTheFirstReleaseHadCertifiedOrLockedWhenItWasKilledUnderLoadCarriesOver() throws Exception {
+        Path home = dir.resolve("killed");
+        Cluster killed = unpack(KILLED_ARCHIVE, home);
+        long sent = Files.readAllLines(home.resolve("sent.csv")).size() - 1;
+        Path receipt = home.resolve("receipt.json");
+        try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
+                var _ = turns.lock();
+                var live = LiveCluster.reopen(killed.dir())) {
+            live.run("submit", home.resolve("sent.csv")).succeeded();
+            assertEquals((100_000 - sent) + ".00", live.balance("B01-1"));
+            for (JsonNode answer : JsonMapper.shared().readTree(home.resolve("answers.json"))) {
+                Reply now = live.get("B01", "/v1/transfers/" + Json.text(answer, "id"));
+                assertEquals(Json.integer(answer, "height"), Json.integer(now.json(), "height"));
+            }
+            live.run("pay B03-1 B02-2 1.00 --receipt", receipt).succeeded();
+            live.run("down").succeeded();
+            assertTrue(live.run("audit --node core-2").succeeded().contains("are sound"));
+        }
+        List<Long> epochEnds = Json.texts(Json.parse(Files.readAllBytes(receipt)), "handovers", 1,
+                hex -> Reader.decode(HexFormat.of().parseHex(hex), Handover::read).last().height());
+        assertEquals(List.of(106L), epochEnds);
+        assertNothingWasRepaired(killed);
+    }
+
+    /// A process that cannot read its data repairs it from the others, which the balances would not show.
+    private static void assertNothingWasRepaired(Cluster cluster) throws IOException {
         for (Entry process : cluster.processes()) {
             String log = Files.readString(cluster.logOf(process));
-            assertFalse(log.contains("damage") || log.contains("fenced: "), log);
+            assertFalse(log.contains("damage") || log.contains("fenced: ") || log.contains("cheated"), log);
         }
     }
 
