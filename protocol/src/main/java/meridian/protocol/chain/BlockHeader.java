@@ -93,6 +93,11 @@ public final class BlockHeader implements Writable {
         return acts.stream().mapToInt(act -> act.array().length).sum();
     }
 
+    /// The size of its batches' hashes and its acts, which is nearly all of a large header.
+    public int listBytes() {
+        return batches.size() * Hash.BYTES + actBytes();
+    }
+
     public int version() {
         return descent == null ? 1 : 2;
     }

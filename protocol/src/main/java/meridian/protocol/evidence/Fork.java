@@ -7,6 +7,7 @@ import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.chain.Descent;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
+import meridian.protocol.evidence.Misbehaviour.Divergence;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Reader;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 ///     Without a path, the last must stand just above the lower block and name another parent, or say that its view
 ///     began above the lower block
 /// @param path with a single header: the leaf that its ancestors hold at the lower block's height, which is another
-public record Fork(List<CompactHeader> headers, Misbehaviour.@Nullable Divergence path)
-        implements Misbehaviour.Exhibit {
+public record Fork(List<CompactHeader> headers, @Nullable Divergence path) implements Misbehaviour.Exhibit {
     private static final int MAX_HEADERS = 64;
 
     public Fork {
@@ -62,7 +62,7 @@ public record Fork(List<CompactHeader> headers, Misbehaviour.@Nullable Divergenc
     }
 
     static Fork read(Reader in) {
-        return new Fork(in.list(MAX_HEADERS, CompactHeader::read), in.optional(Misbehaviour.Divergence::read));
+        return new Fork(in.list(MAX_HEADERS, CompactHeader::read), in.optional(Divergence::read));
     }
 
     @Override

@@ -9,6 +9,7 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.vote.Commit;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ final class BlockTree {
     /// A node that is further behind than this leaves the blocks to its catch-up.
     static final int MAX_DEPTH = 512;
 
+    private static final int FEW_BLOCKS = 8;
+    private static final long FAR_MILLIS = 2000;
     private static final int KEPT_BELOW_CERTIFIED = 48;
 
     /// Batches are sought for this many blocks past the first that lacks one.
@@ -29,6 +32,7 @@ final class BlockTree {
     private final Map<Hash, Link> links = new LinkedHashMap<>();
     private Executed root;
     private long certifiedHeight;
+    private long certifiedMillis;
 
     BlockTree(BatchPool pool, Fetcher fetcher, Executed root, long certifiedHeight) {
         this.pool = pool;
@@ -46,8 +50,10 @@ final class BlockTree {
         return certifiedHeight;
     }
 
+    /// Under overload blocks are few and large, so time counts too.
     boolean isFarBehind() {
-        return certifiedHeight - root.height() > MAX_DEPTH / 2;
+        long blocks = certifiedHeight - root.height();
+        return blocks > MAX_DEPTH / 2 || (blocks > FEW_BLOCKS && certifiedMillis - root.timeMillis() > FAR_MILLIS);
     }
 
     @Nullable
@@ -85,8 +91,9 @@ final class BlockTree {
         root = next;
     }
 
-    void certified(long height) {
-        certifiedHeight = Math.max(certifiedHeight, height);
+    void certified(Commit commit) {
+        certifiedHeight = Math.max(certifiedHeight, commit.height());
+        certifiedMillis = Math.max(certifiedMillis, commit.timeMillis());
         long floor = Math.max(Math.min(certifiedHeight, root.height()), certifiedHeight - MAX_DEPTH);
         links.values().removeIf(link -> link.height() <= floor - KEPT_BELOW_CERTIFIED);
     }

@@ -232,7 +232,7 @@ public final class Consensus {
 
     /// A certified result implies that its block is final.
     public void certified(Commit commit) {
-        tree.certified(commit.height());
+        tree.certified(commit);
         proposals.dropUpTo(commit.height() - BlockTree.MAX_DEPTH);
         finalizer.reach(commit.block(), commit.height());
         voter.prune();
@@ -345,7 +345,8 @@ public final class Consensus {
 
     private @Nullable Grievance grievance() {
         if (watch.inViewNanos() > MAX_VIEW_NANOS) return Grievance.EXPIRED;
-        if (shared.isLeader()) return resignedView == view ? Grievance.RESIGNED : watch.grievance();
+        if (shared.isLeader())
+            return resignedView == view || tree.isFarBehind() ? Grievance.RESIGNED : watch.grievance();
         // If every leader looks gone, the pause keeps the views from spinning.
         if (shared.patience().isFailing()
                 && watch.inViewNanos() < around.settings().baseTimeout().toNanos()) return null;

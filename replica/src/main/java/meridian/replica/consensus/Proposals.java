@@ -3,7 +3,6 @@ package meridian.replica.consensus;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.ConsensusMessage.Proposal;
@@ -54,7 +53,6 @@ final class Proposals {
     }
 
     private static int bytesOf(Proposal proposal) {
-        return proposal.header().batches().size() * Hash.BYTES
-                + proposal.header().actBytes();
+        return proposal.header().listBytes();
     }
 }

@@ -4,11 +4,16 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.flow.Mailbox;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -19,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 /// The door to the ordering loop. It runs on the network's threads, has batches' signatures checked, and bounds what
 /// each peer can have waiting, so that no peer can delay the others' votes for long.
 final class Intake {
-    private static final int MAX_WAITING_BYTES = 16 << 20;
+    private static final int MEMBER_SHARE_BYTES = 16 << 20;
+    /// For a node without a seat, which offers acts, or is a block or two into an epoch that this node has yet to see.
+    private static final int GUEST_SHARE_BYTES = 1 << 20;
+
     private static final int VOTE_WEIGHT_BYTES = 16 << 10;
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
     static final Duration MUTE = Duration.ofSeconds(2);
@@ -40,7 +48,7 @@ final class Intake {
     Intake(Loop loop, BatchPool pool, BatchChecks checks, Handler handler) {
         this.checks = checks;
         this.loop = loop;
-        this.mailbox = new Mailbox<>(loop, MAX_WAITING_BYTES, MAX_WAIT);
+        this.mailbox = new Mailbox<>(loop, this::shareOf, MAX_WAIT);
         this.pool = pool;
         this.handler = handler;
     }
@@ -65,12 +73,27 @@ final class Intake {
             mute(from);
             return;
         }
-        int weight = message instanceof RelayedBatch(var batch)
-                ? Math.max(batch.sizeBytes(), VOTE_WEIGHT_BYTES / 4)
-                : VOTE_WEIGHT_BYTES;
-        mailbox.post(from, weight, () -> {
+        mailbox.post(from, weightOf(message), () -> {
             if (!isMuted(from)) handler.message(from, message, arrivedNanos);
         });
+    }
+
+    /// The memory that a message holds, or more where its checks cost more.
+    static int weightOf(ConsensusMessage message) {
+        return switch (message) {
+            case RelayedBatch(var batch) -> Math.max(batch.sizeBytes(), VOTE_WEIGHT_BYTES / 4);
+            case Proposal proposal -> VOTE_WEIGHT_BYTES + proposal.header().listBytes();
+            case FoundBlock found -> VOTE_WEIGHT_BYTES + found.header().listBytes();
+            case WantBatches want -> VOTE_WEIGHT_BYTES + want.batches().size() * Hash.BYTES;
+            case OfferAct(var act) -> VOTE_WEIGHT_BYTES + act.array().length;
+            default -> VOTE_WEIGHT_BYTES;
+        };
+    }
+
+    private long shareOf(Peer.Node peer) {
+        Roster known = roster;
+        boolean seated = known != null && known.committee().seatOf(peer.name()) != Committee.NO_SEAT;
+        return seated ? MEMBER_SHARE_BYTES : GUEST_SHARE_BYTES;
     }
 
     /// Runs the task after the messages that this peer sent before.

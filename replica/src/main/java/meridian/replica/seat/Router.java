@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// enter wait for it. It also does what every node owes the others, with a seat or without: it shows a restarted node
 /// what that node has signed, and tells one in an old epoch that it is behind.
 final class Router {
-    private static final int MAX_EARLY_PER_PEER = 64;
+    private static final int MAX_EARLY_BYTES_PER_PEER = 2 << 20;
 
     private record Early(ConsensusMessage message, long arrivedNanos) {}
 
@@ -90,7 +90,8 @@ final class Router {
     private void hold(Peer.Node from, Early message) {
         Deque<Early> held = early.computeIfAbsent(from, _ -> new ArrayDeque<>());
         held.add(message);
-        if (held.size() > MAX_EARLY_PER_PEER) held.removeFirst();
+        while (held.stream().mapToInt(kept -> Intake.weightOf(kept.message())).sum() > MAX_EARLY_BYTES_PER_PEER)
+            held.removeFirst();
     }
 
     private static @Nullable Signed<?> signedBySender(ConsensusMessage message) {

@@ -1,13 +1,5 @@
 package meridian.testkit.live;
 
-import meridian.protocol.proof.Handover;
-import java.util.HexFormat;
-import meridian.protocol.json.Json;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import meridian.protocol.wire.Reader;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -21,6 +13,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -30,6 +24,9 @@ import meridian.gateway.GatewaySettings;
 import meridian.node.NodeProcess;
 import meridian.node.NodeSettings;
 import meridian.node.Ports;
+import meridian.protocol.json.Json;
+import meridian.protocol.proof.Handover;
+import meridian.protocol.wire.Reader;
 import meridian.testkit.live.Launcher.Result;
 import meridian.testkit.live.LiveCluster.Reply;
 import meridian.transport.process.SecretFiles;
@@ -40,13 +37,15 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /// What release 1.0.0 wrote must open in every later one. `scripts/make-fixture` recorded the archive, whose keys
 /// guard nothing. Its genesis fixes the cluster's ports, from 13400 on, so test runs on one machine take turns.
 class CompatibilityTest {
     private static final Path ARCHIVE = Path.of("src/test/fixtures/1.0.0.zip");
     private static final Path KILLED_ARCHIVE = Path.of("src/test/fixtures/1.0.0-killed.zip");
-private static final Path PORTS_LOCK =
+    private static final Path PORTS_LOCK =
             Path.of(System.getProperty("java.io.tmpdir"), "meridian-ports-13400-" + System.getProperty("user.name"));
     private static final UUID PAID = UUID.fromString("00000000-0000-4000-8000-000000000001");
 
@@ -57,10 +56,11 @@ private static final Path PORTS_LOCK =
 
     @BeforeEach
     void unpack() throws IOException {
-cluster = unpack(ARCHIVE, dir);
-}
+        cluster = unpack(ARCHIVE, dir);
+    }
 
-private static Cluster unpack(Path archive, Path dir) throws IOException { try (var zip = FileSystems.newFileSystem(archive);
+    private static Cluster unpack(Path archive, Path dir) throws IOException {
+        try (var zip = FileSystems.newFileSystem(archive);
                 var entries = Files.walk(zip.getPath(""))) {
             for (Path entry : entries.toList()) {
                 Path copy = dir.resolve(entry.toString());
@@ -91,13 +91,14 @@ private static Cluster unpack(Path archive, Path dir) throws IOException { try (
         assertNothingWasRepaired(cluster);
     }
 
-    /// `scripts/make-killed-fixture` recorded it. Three of the four members had locked height 105, and none knew it to be
+    /// `scripts/make-killed-fixture` recorded it. Three of the four members had locked height 105, and none knew it to
+    /// be
     /// final. So that block must be kept, and the next ends the epoch.
     @Test
     void whatTheFirstReleaseHadCertifiedOrLockedWhenItWasKilledUnderLoadCarriesOver() throws Exception {
         Path home = dir.resolve("killed");
         Cluster killed = unpack(KILLED_ARCHIVE, home);
-        long sent = Files.readAllLines(home.resolve("sent.csv")).size() - 1;
+        long sent = Files.readAllLines(home.resolve("sent.csv")).size() - 1L;
         Path receipt = home.resolve("receipt.json");
         try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
                 var _ = turns.lock();
@@ -112,8 +113,13 @@ private static Cluster unpack(Path archive, Path dir) throws IOException { try (
             live.run("down").succeeded();
             assertTrue(live.run("audit --node core-2").succeeded().contains("are sound"));
         }
-        List<Long> epochEnds = Json.texts(Json.parse(Files.readAllBytes(receipt)), "handovers", 1,
-                hex -> Reader.decode(HexFormat.of().parseHex(hex), Handover::read).last().height());
+        List<Long> epochEnds = Json.texts(
+                Json.parse(Files.readAllBytes(receipt)),
+                "handovers",
+                1,
+                hex -> Reader.decode(HexFormat.of().parseHex(hex), Handover::read)
+                        .last()
+                        .height());
         assertEquals(List.of(106L), epochEnds);
         assertNothingWasRepaired(killed);
     }

@@ -1,11 +1,12 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.simulation.Consortium;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
 import java.time.Duration;
+import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 /// Whatever a leader does, a clock ends its term.
 class BoundedTermTest {

@@ -15,23 +15,17 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
-import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ChainHead;
-import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.Committed;
-import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
-import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.vote.Vote;
-import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Censor;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -39,7 +33,6 @@ import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /// One bank keeps over a megabyte in flight, which excuses much but not everything. COMMITs travel slowly
@@ -190,7 +183,8 @@ class CongestionTest {
 
         @Override
         Proposal step(Proposal before, Hands hands) {
-            Proposal next = proposeAfter(before, padding.stream().map(Batch::hash).toList(), List.of(), hands);
+            Proposal next =
+                    proposeAfter(before, padding.stream().map(Batch::hash).toList(), List.of(), hands);
             padding.forEach(batch -> Plots.tellMembers(new RelayedBatch(batch), hands));
             return next;
         }

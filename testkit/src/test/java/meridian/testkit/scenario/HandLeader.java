@@ -1,19 +1,20 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.adversary.Adversary;
-import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.wire.Bytes;
-import meridian.protocol.chain.ChainEnd;
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import meridian.testkit.adversary.Hands;
+import java.util.List;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
-import java.util.List;
-import meridian.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
-import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import static java.util.Objects.requireNonNull;
+import meridian.protocol.message.Message;
+import meridian.protocol.wire.Bytes;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Hands;
+import org.jspecify.annotations.Nullable;
 
 /// A leader that carries on from its first proposal by hand. Its replica never learns of that chain, so nothing else
 /// that the replica sends may leave, but for heartbeats that doubt nobody.
@@ -40,7 +41,8 @@ abstract class HandLeader implements Adversary {
 
     Proposal proposeAfter(Proposal before, List<Hash> batches, List<Bytes> acts, Hands hands) {
         BlockHeader parent = before.header();
-        Proposal next = hands.propose(before.signed(), ChainEnd.at(parent).child(parent.timeMillis() + interval.toMillis(), batches, acts));
+        Proposal next = hands.propose(
+                before.signed(), ChainEnd.at(parent).child(parent.timeMillis() + interval.toMillis(), batches, acts));
         Plots.tellMembers(next, hands);
         return next;
     }

@@ -1,37 +1,39 @@
 package meridian.testkit.scenario;
 
-import java.util.ArrayDeque;
-import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.wire.Bytes;
-import meridian.protocol.chain.ChainEnd;
-import java.util.Collections;
-import meridian.testkit.simulation.Consortium;
-import meridian.protocol.chain.Descent;
-import meridian.protocol.message.ConsensusMessage.FoundBlock;
-import meridian.testkit.adversary.Hands;
-import meridian.protocol.crypto.Hash;
-import java.util.HashSet;
-import meridian.protocol.chain.Limits;
-import java.util.List;
-import meridian.protocol.message.Message;
-import org.junit.jupiter.params.ParameterizedTest;
-import meridian.protocol.committee.Peer;
-import meridian.protocol.message.ConsensusMessage.Proposal;
-import java.util.Set;
-import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import meridian.protocol.message.ConsensusMessage.WantBlock;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Descent;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ConsensusMessage.FoundBlock;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.protocol.message.Message;
+import meridian.protocol.wire.Bytes;
+import meridian.testkit.adversary.Hands;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A lying leader can fill neither the members' heaps nor their disks.
 class LeaderCannotExhaustMembersTest {
-    private final Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(4).banks(2).start();
     private final SimNode liar = consortium.leader();
     private final SimNode honest = consortium.voters().getFirst();
 
@@ -87,26 +89,31 @@ class LeaderCannotExhaustMembersTest {
             BlockHeader tip = before.header();
             var chain = new ArrayDeque<BlockHeader>();
             for (BlockHeader parent = tip; chain.size() < 64; parent = chain.getFirst()) {
-                chain.addFirst(fitting
-                        ? ChainEnd.at(parent).child(tip.timeMillis(), List.of(), List.of())
-                        : moved(tip, 1L << 60, tip.height() + 1000, parent.hash()));
+                chain.addFirst(
+                        fitting
+                                ? ChainEnd.at(parent).child(tip.timeMillis(), List.of(), List.of())
+                                : moved(tip, 1L << 60, tip.height() + 1000, parent.hash()));
                 invented.add(chain.getFirst().hash());
             }
             Hash newest = chain.getFirst().hash();
             Plots.tellMembers(hands.propose(before.signed(), moved(tip, tip.view(), tip.height() + 65, newest)), hands);
-            hands.after(ofMillis(1), () -> chain.forEach(header -> Plots.tellMembers(new FoundBlock(header, null), hands)));
+            hands.after(
+                    ofMillis(1), () -> chain.forEach(header -> Plots.tellMembers(new FoundBlock(header, null), hands)));
             hands.after(ofMillis(5), () -> Plots.tellMembers(new WantBlock(newest), hands));
             return proposeAfter(before, List.of(), List.of(new Bytes(new byte[1])), hands);
         }
 
         private static BlockHeader moved(BlockHeader like, long view, long height, Hash parent) {
             Descent descent = ChainEnd.at(like).child(0, List.of(), List.of()).descent();
-            return new BlockHeader(like.epoch(), view, height, parent, like.timeMillis(), List.of(), List.of(), descent);
+            return new BlockHeader(
+                    like.epoch(), view, height, parent, like.timeMillis(), List.of(), List.of(), descent);
         }
 
         @Override
         public boolean admits(Peer from, Message message, Hands hands) {
-            if (message instanceof FoundBlock found && invented.contains(found.header().hash())) shownBack.add(found.header().hash());
+            if (message instanceof FoundBlock found
+                    && invented.contains(found.header().hash()))
+                shownBack.add(found.header().hash());
             return true;
         }
     }

@@ -1,9 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.adversary.Hands;
-import meridian.protocol.message.Message;
-import meridian.protocol.committee.Peer;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
@@ -13,11 +9,14 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.message.Message;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
+import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.network.Envelope;
