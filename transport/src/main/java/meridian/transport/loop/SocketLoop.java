@@ -32,8 +32,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     @Override
     public void post(Runnable task) {
         if (ended) return;
-        Runnable charged = Backlog.charge(task);
-        IoThreads.execute(thread, () -> run(charged));
+        IoThreads.execute(thread, () -> run(task));
     }
 
     @Override

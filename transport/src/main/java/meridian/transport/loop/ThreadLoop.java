@@ -48,7 +48,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     @Override
     public void post(Runnable task) {
         if (closed) return;
-        mailbox.add(Backlog.charge(task));
+        mailbox.add(task);
         if (asleep.get() && asleep.compareAndSet(true, false)) LockSupport.unpark(thread);
     }
 

@@ -22,13 +22,13 @@ import javax.net.ssl.SSLException;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.transport.io.IoThreads;
-import meridian.transport.loop.Backlog;
 import meridian.transport.process.Fatal;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,6 @@ final class Connection extends ByteToMessageDecoder {
 
     private static final int SILENT_TICKS = 6;
     private static final int HANDSHAKE_TICKS = 20;
-    private static final long BACKLOG_BYTES = 8 << 20;
 
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
     private static final int GATEWAY_MESSAGE_BYTES = 4 * Limits.BATCH_BYTES;
@@ -51,7 +50,7 @@ final class Connection extends ByteToMessageDecoder {
     private static final int FREE_BUFFER_BYTES = 64 << 10;
 
     /// Charged on top of a message's size, so that small messages are bounded by count.
-    private static final int MESSAGE_COST_BYTES = 2048;
+    private static final int MESSAGE_COST_BYTES = 1024;
 
     /// What a connection reports to whoever made it, always on the channel's thread.
     interface Owner {
@@ -73,11 +72,11 @@ final class Connection extends ByteToMessageDecoder {
     private final Traffic traffic;
     private final Owner owner;
     private final SslHandler tls;
-    private final Backlog backlog;
 
     private volatile @Nullable Remote remote;
     private volatile @Nullable String closeReason;
     private volatile @Nullable Future<?> ticker;
+    private @Nullable TokenBucket readingRate;
     private Runnable onWritable = () -> {};
     private int silentTicks;
     private boolean wrote;
@@ -93,7 +92,6 @@ final class Connection extends ByteToMessageDecoder {
         this.traffic = endpoint.traffic(handshake.lane());
         this.owner = owner;
         this.tls = endpoint.tls().newHandler(channel, handshake.dialled());
-        this.backlog = new Backlog(BACKLOG_BYTES, () -> execute(this::paceReading));
     }
 
     /// Starts on a connected channel, from the channel's thread.
@@ -214,6 +212,7 @@ final class Connection extends ByteToMessageDecoder {
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         if (remote != null) silentTicks = 0; // Any byte counts: a large frame may take long on a slow link.
         super.channelRead(context, bytes);
+        if (readingRate != null && channel.config().isAutoRead()) paceReading(readingRate);
     }
 
     @Override
@@ -231,6 +230,7 @@ final class Connection extends ByteToMessageDecoder {
         if (in.readableBytes() < Frames.HEADER_BYTES + length) return;
         ByteBuffer payload = in.nioBuffer(in.readerIndex() + Frames.HEADER_BYTES, length);
         in.skipBytes(Frames.HEADER_BYTES + length);
+        if (readingRate != null) readingRate.take(MESSAGE_COST_BYTES + length, System.nanoTime());
         if (from == null) greet(payload);
         else if (header > 0) deliver(from, payload);
         else if (header != Frames.PING) owner.invited(Frames.invitedLane(header));
@@ -283,6 +283,7 @@ final class Connection extends ByteToMessageDecoder {
         remote = peer;
         // The directory may have changed since the check, before this connection could be found by its key.
         handshake.check(peer.hello, peer.key);
+        readingRate = endpoint.readingRate(peer.hello.sender(), handshake.lane());
         owner.opened(this, peer.hello);
     }
 
@@ -314,12 +315,14 @@ final class Connection extends ByteToMessageDecoder {
         if (!endpoint.receiver().wants(from.hello.sender(), handshake.lane())) return;
         Message message = Messages.decode(payload);
         if (message.lane() != handshake.lane()) throw new Refusal("malformed_message", "it belongs on another lane");
-        backlog.deliver(MESSAGE_COST_BYTES + bytes, () -> endpoint.receiver().receive(from.hello.sender(), message));
-        if (backlog.isFull()) paceReading();
+        endpoint.receiver().receive(from.hello.sender(), message);
     }
 
-    private void paceReading() {
-        channel.config().setAutoRead(!backlog.isFull());
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void paceReading(TokenBucket rate) {
+        long pauseNanos = closeReason == null ? rate.nanosUntilTokens(System.nanoTime()) : 0;
+        channel.config().setAutoRead(pauseNanos == 0);
+        if (pauseNanos > 0) channel.eventLoop().schedule(() -> paceReading(rate), pauseNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override

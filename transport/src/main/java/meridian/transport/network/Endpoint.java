@@ -1,13 +1,16 @@
 package meridian.transport.network;
 
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.port.Receiver;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /// What all the connections of one network share: who we are, whom we accept, and who hears of it. Thread-safe.
 final class Endpoint {
     private static final long SHARED_BUFFER_BYTES = 128 << 20;
+    private static final long PACED_BYTES_PER_SECOND = 8 << 20;
+    private static final Duration PACED_BURST = Duration.ofMillis(250);
 
     private final Hash ledger;
     private final Peer self;
@@ -25,6 +30,7 @@ final class Endpoint {
             Arrays.stream(Lane.values()).map(_ -> new Traffic()).toList();
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
     private final Commons<Peer, Connection> buffers = new Commons<>(SHARED_BUFFER_BYTES, this::evict);
+    private final Map<Peer, TokenBucket> readingRates = new ConcurrentHashMap<>();
     private final AtomicLong evictions = new AtomicLong();
 
     private volatile Directory directory;
@@ -86,6 +92,17 @@ final class Endpoint {
         Receiver listener = receiver;
         if (listener == null) throw new IllegalStateException("the network has not been started");
         return listener;
+    }
+
+    /// How fast this peer is read on this lane, or null for as fast as it sends. Watchers and gateways have little to
+    /// say on the votes lane, and gateways nothing on the bulk lane, whose threads others wait for.
+    @Nullable
+    TokenBucket readingRate(Peer peer, Lane lane) {
+        boolean isPaced =
+                lane == Lane.VOTES ? directory.isOneOfMany(peer) : lane == Lane.BULK && peer instanceof Peer.Gateway;
+        if (!isPaced) return null;
+        return readingRates.computeIfAbsent(
+                peer.principal(), _ -> new TokenBucket(PACED_BYTES_PER_SECOND, PACED_BURST, System.nanoTime()));
     }
 
     /// Charges a watcher or a gateway for the bytes that a connection has half read or not yet sent. Any number of

@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.Mailbox;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Lane;
@@ -167,18 +170,18 @@ class DeliveryTest {
     }
 
     @Test
-    void aFloodIsNotReadIntoAStuckMailboxAndDoesNotHoldUpVotes() throws Exception {
+    void aFloodDoesNotFillAStuckMailboxAndDoesNotHoldUpVotes() throws Exception {
         var release = new CompletableFuture<Void>();
         var posted = new AtomicLong();
+        var refused = new AtomicLong();
         var handled = new AtomicLong();
         try (var stuck = new ThreadLoop("stuck")) {
             stuck.post(release::join);
+            var mailbox = new Mailbox<Peer>(stuck, 4096 * Mailbox.MIN_TASK_BYTES, Duration.ofMinutes(5));
             sandbox.node(B, (from, message) -> {
                 if (message.lane() == Lane.VOTES) atB.receive(from, message);
-                else {
-                    posted.incrementAndGet();
-                    stuck.post(handled::incrementAndGet);
-                }
+                else if (mailbox.post(from, 0, handled::incrementAndGet)) posted.incrementAndGet();
+                else refused.incrementAndGet();
             });
             var a = sandbox.node(A, atA);
             a.send(B, onQueriesLane(0));
@@ -186,17 +189,20 @@ class DeliveryTest {
 
             try {
                 for (int i = 1; i < 100_000; i++) a.send(B, onQueriesLane(i));
-                await("the backlog is full", () -> posted.get() > 3000);
+                await("the mailbox is full", () -> posted.get() > 3000);
                 a.send(B, onVotesLane(1));
                 assertEquals(onVotesLane(1), atB.next().message());
                 Thread.sleep(200);
-                assertTrue(posted.get() < 20_000, posted + " messages were read");
+                assertTrue(posted.get() < 20_000, posted + " messages were queued");
             } finally {
                 release.complete(null);
             }
             await(
-                    "all that was sent is handled",
-                    () -> handled.get() + a.traffic(Lane.QUERIES).droppedMessages() == 100_000);
+                    "all that was sent is accounted for",
+                    () -> handled.get()
+                                    + refused.get()
+                                    + a.traffic(Lane.QUERIES).droppedMessages()
+                            == 100_000);
         }
     }
 }

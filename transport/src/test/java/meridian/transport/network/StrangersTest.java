@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
@@ -62,6 +63,24 @@ class StrangersTest {
 
         await("it is heard", thread::isDone);
         assertTrue(thread.join().startsWith("io-watchers"), thread.join());
+    }
+
+    @Test
+    void aBankThatFloodsTheVotesLaneIsReadSlowlyAndLosesNothing() throws Exception {
+        sandbox.node(B, atB);
+        var gateway = sandbox.gateway(sandbox.gatewayKey, new Inbox());
+        gateway.send(B, HELLO);
+        atB.next();
+        var large = new ConsensusMessage.OfferAct(new Bytes(new byte[64 << 10]));
+
+        long beganNanos = System.nanoTime();
+        for (int round = 0; round < 5; round++) {
+            for (int i = 0; i < 32; i++) gateway.send(B, large);
+            for (int i = 0; i < 32; i++) assertEquals(large, atB.next().message());
+        }
+
+        // 10 MiB, of which 2 are the burst, at 8 MiB a second.
+        assertTrue(System.nanoTime() - beganNanos > 900_000_000);
     }
 
     @Test
