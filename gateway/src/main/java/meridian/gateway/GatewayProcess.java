@@ -84,7 +84,7 @@ public final class GatewayProcess implements AutoCloseable {
             configs.put(bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick())));
             saltKeys.put(bank, SaltFile.open(bank.bank(), bank.paymentKey()));
         }
-        DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), known);
+        DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), data, known);
         var metrics = new Metrics(data);
         var banks = new HashMap<Token, String>();
         for (HostedBank bank : settings.banks())
@@ -130,9 +130,9 @@ public final class GatewayProcess implements AutoCloseable {
         throw new IllegalStateException("a bank's gateway could not be opened", finished.exceptionNow());
     }
 
-    private static DirectoryFile readDirectory(Path file, RosterFile known) {
+    private static DirectoryFile readDirectory(Path file, Path data, RosterFile known) {
         try {
-            return new DirectoryFile(file, known.roster());
+            return DirectoryFile.open(file, data, known.roster());
         } catch (Invalid refusal) {
             throw new StartupException(refusal.reason(), refusal.explanation());
         }

@@ -104,11 +104,11 @@ final class IsoRoutes {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        int size = call.tenant()
-                                .directory()
-                                .reload(call.gateway().roster())
-                                .size();
-                        return Response.json(200, Json.object().put("identifiers", size));
+                        Directory read =
+                                call.tenant().directory().reload(call.gateway().roster());
+                        return Response.json(
+                                200,
+                                Json.object().put("identifiers", read.size()).put("changes", read.changes()));
                     } catch (Invalid refusal) {
                         throw new HttpError(refusal.httpStatus(), refusal.reason(), refusal.explanation());
                     }

@@ -1,11 +1,12 @@
 package meridian.gateway.iso;
 
-import static meridian.gateway.iso.DirectoryRows.SHORT_BIC_LENGTH;
-import static meridian.gateway.iso.DirectoryRows.compact;
-import static meridian.gateway.iso.DirectoryRows.fullBic;
+import static meridian.gateway.iso.Identifiers.SHORT_BIC_LENGTH;
+import static meridian.gateway.iso.Identifiers.compact;
+import static meridian.gateway.iso.Identifiers.fullBic;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
@@ -13,43 +14,53 @@ import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/// Says which bank or account an identifier in a message stands for: by the file's rows, and by one roster, where a
-/// bank's name is its member id. It never changes.
+/// Says which bank or account an identifier in a message stands for: by the file of changes, by the main file, and by
+/// one roster, where a bank's name is its member id. It never changes.
 public final class Directory {
-    /// The file's name. It lies beside the genesis.
+    /// The main file's name. It lies beside the genesis.
     public static final String NAME = "directory.csv";
 
+    static final String CHANGES = "directory-changes.csv";
+
     private final DirectoryRows rows;
+    private final DirectoryRows changes;
     private final Roster roster;
     private final Map<String, Integer> bics = new HashMap<>();
+    private final Map<String, String> members = new HashMap<>();
 
-    Directory(DirectoryRows rows, Roster roster) {
+    Directory(DirectoryRows rows, DirectoryRows changes, Roster roster) {
         this.rows = rows;
+        this.changes = changes;
         this.roster = roster;
         for (Bank bank : roster.banks()) {
             // A BIC that two banks claim names neither.
             if (bank.bic() != null) bics.merge(fullBic(bank.bic()), bank.index(), (_, _) -> -1);
         }
-        rows.bics.forEach((bic, bank) -> bics.put(bic, bankNamed(bank)));
+        var listedBics = new HashMap<String, String>();
+        for (DirectoryRows layer : List.of(rows, changes)) {
+            for (DirectoryRows.Agent agent : layer.agents()) {
+                Map<String, String> listed = agent.isBic() ? listedBics : members;
+                if (agent.bank().isEmpty()) listed.remove(agent.identifier());
+                else listed.put(agent.identifier(), agent.bank());
+            }
+        }
+        listedBics.forEach((bic, bank) -> bics.put(bic, bankNamed(bank)));
     }
 
-    /// The file need not exist.
+    /// Reads the main file and the changes beside it. Neither need exist.
     ///
     /// @throws Invalid naming the row that is wrong, or whose bank the roster lacks
     public static Directory read(Path file, Roster roster) {
-        DirectoryRows rows = DirectoryRows.read(file, DirectoryRows.COLUMNS, roster, bank -> {
-            throw new IllegalArgumentException("unknown bank " + bank);
-        });
-        return new Directory(rows, roster);
+        return DirectoryFile.readOnce(file, roster);
     }
 
     /// With no file, it knows the banks' names and the BICs in the roster.
     public static Directory of(Roster roster) {
-        return new Directory(new DirectoryRows(roster, _ -> {}), roster);
+        return new Directory(DirectoryRows.NONE, DirectoryRows.NONE, roster);
     }
 
     Directory under(Roster newer) {
-        return newer.banks().equals(roster.banks()) ? this : new Directory(rows, newer);
+        return newer.banks().equals(roster.banks()) ? this : new Directory(rows, changes, newer);
     }
 
     /// A branch's BIC that is not listed stands for its head office. Negative if unknown.
@@ -70,29 +81,40 @@ public final class Directory {
 
     /// Negative if unknown.
     int bankWithMemberId(String id) {
-        return bankNamed(rows.members.getOrDefault(id, id));
+        return bankNamed(members.getOrDefault(id, id));
     }
 
     @Nullable
     AccountId accountWithIban(String iban) {
-        return resolved(rows.ibans.get(compact(iban)));
+        return account(compact(iban));
     }
 
     @Nullable
     AccountId accountAt(int bank, String number) {
-        if (!roster.hasBank(bank)) return null;
-        return resolved(
-                rows.locals.get(new DirectoryRows.Local(roster.bank(bank).name(), number)));
+        return roster.hasBank(bank)
+                ? account(DirectoryRows.keyOfAccount(roster.bank(bank).name(), number))
+                : null;
     }
 
-    /// How many identifiers the file gives.
-    public int size() {
-        return rows.size();
+    /// How many identifiers the main file gives.
+    public long size() {
+        return rows.count();
     }
 
-    private @Nullable AccountId resolved(DirectoryRows.@Nullable Account account) {
-        if (account == null) return null;
-        int bank = bankNamed(account.bank());
-        return bank < 0 ? null : new AccountId(bank, account.number());
+    /// How many identifiers the file of changes sets or removes.
+    public long changes() {
+        return changes.count();
+    }
+
+    private @Nullable AccountId account(String key) {
+        for (DirectoryRows layer : List.of(changes, rows)) {
+            long value =
+                    layer.count() == 0 ? AccountSlots.ABSENT : layer.accounts().get(key);
+            if (value == AccountSlots.ABSENT) continue;
+            if (value == DirectoryRows.REMOVED) return null;
+            int bank = bankNamed(layer.banks().get(AccountId.bankOf(value) - 1).bank());
+            return bank < 0 ? null : new AccountId(bank, AccountId.numberOf(value));
+        }
+        return null;
     }
 }

@@ -1,40 +1,96 @@
 package meridian.gateway.iso;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import meridian.client.UnavailableException;
+import meridian.gateway.json.Invalid;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /// The [Directory] that a process uses. It is read again only on request: a file that was caught half written could
 /// name `B07-12` where `B07-123` is meant.
 public final class DirectoryFile {
     private static final System.Logger LOG = System.getLogger(DirectoryFile.class.getName());
 
-    private final Path file;
-    private final AtomicReference<Directory> current;
+    private final DirectoryIndex main;
+    private final DirectoryIndex changes;
+    private final AtomicReference<@Nullable Directory> current = new AtomicReference<>();
+    private volatile String whyNone = "the directory is being indexed";
 
-    /// A process starts from a roster that may be older than the file, so a bank that it lacks is no mistake yet.
-    /// Nor does a column too many keep its banks from paying.
-    public DirectoryFile(Path file, Roster atStart) {
-        this.file = file;
-        var unknown = new TreeSet<String>();
-        var columns = DirectoryRows.COLUMNS.warningOfOthers(warning -> LOG.log(Level.WARNING, warning));
-        current =
-                new AtomicReference<>(new Directory(DirectoryRows.read(file, columns, atStart, unknown::add), atStart));
-        if (!unknown.isEmpty()) {
-            LOG.log(Level.WARNING, file + " names " + unknown + "; those rows count once the ledger lists that bank");
-        }
+    private DirectoryFile(Path file, Path spareFolder) {
+        main = new DirectoryIndex(file, false, spareFolder);
+        changes = new DirectoryIndex(file.resolveSibling(Directory.CHANGES), true, spareFolder);
     }
 
+    /// Returns at once, and builds a missing index meanwhile, so that other payments need not wait for it. A process
+    /// starts from a roster that may be older than the file, so a bank that it lacks is no mistake yet. Nor does a
+    /// column too many keep its banks from paying.
+    ///
+    /// @param spareFolder for an index, if the file's own folder cannot be written
+    /// @throws Invalid naming the row that is wrong
+    public static DirectoryFile open(Path file, Path spareFolder, Roster atStart) {
+        var opened = new DirectoryFile(file, spareFolder);
+        Consumer<String> warn = doubt -> LOG.log(Level.WARNING, doubt);
+        if (opened.load(atStart, warn, DirectoryIndex::rowsAtHand) != null) return opened;
+        LOG.log(Level.INFO, "indexing " + file + "; pacs.008 gets 503 until that is done");
+        Thread.ofPlatform().name("directory").daemon().start(() -> {
+            try {
+                opened.load(atStart, warn, DirectoryIndex::rows);
+                LOG.log(Level.INFO, "indexed " + file);
+            } catch (Invalid refusal) {
+                opened.whyNone = refusal.reason() + ": " + refusal.explanation();
+                LOG.log(Level.ERROR, opened.whyNone);
+            }
+        });
+        return opened;
+    }
+
+    static Directory readOnce(Path file, Roster roster) {
+        return new DirectoryFile(file, Path.of(System.getProperty("user.home"), ".cache", "meridian")).reload(roster);
+    }
+
+    /// Throws [UnavailableException] until the files have been read.
     public Directory under(Roster roster) {
-        return current.updateAndGet(directory -> directory.under(roster));
+        Directory directory = current.updateAndGet(known -> known == null ? null : known.under(roster));
+        if (directory == null) throw new UnavailableException(whyNone);
+        return directory;
     }
 
-    /// If it throws, the earlier table stays in use.
+    /// Reads only what has changed of the large files. If it throws, the earlier table stays in use.
     public synchronized Directory reload(Roster roster) {
-        Directory read = Directory.read(file, roster);
-        current.set(read);
-        return read;
+        load(
+                roster,
+                doubt -> {
+                    throw new MalformedException(doubt);
+                },
+                DirectoryIndex::rows);
+        return under(roster);
+    }
+
+    private interface Source {
+        @Nullable
+        DirectoryRows rowsOf(DirectoryIndex file) throws IOException;
+    }
+
+    private synchronized @Nullable Directory load(Roster roster, Consumer<String> doubts, Source source) {
+        try {
+            DirectoryRows rows = source.rowsOf(main);
+            DirectoryRows changed = source.rowsOf(changes);
+            if (rows == null || changed == null) return null;
+            rows.check(main.file().toString(), roster, doubts);
+            changed.check(changes.file().toString(), roster, doubts);
+            var directory = new Directory(rows, changed, roster);
+            current.set(directory);
+            return directory;
+        } catch (MalformedException e) {
+            throw new Invalid(409, "bad_directory", String.valueOf(e.getMessage()));
+        } catch (IOException | UncheckedIOException e) {
+            throw new Invalid(409, "bad_directory", "cannot read " + main.file() + " and its changes: " + e);
+        }
     }
 }

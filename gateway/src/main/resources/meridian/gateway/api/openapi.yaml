@@ -311,8 +311,10 @@ paths:
       description: A file with a mistake gets 409, and the earlier table stays in use.
       responses:
         "200":
-          description: How many identifiers the file gives.
-          content: { application/json: { schema: { type: object, properties: { identifiers: { type: integer } } } } }
+          description: How many identifiers the main file gives, and how many the file of changes sets or removes.
+          content:
+            application/json:
+              schema: { type: object, properties: { identifiers: { type: integer }, changes: { type: integer } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/keys/reload:
     post:

@@ -1,0 +1,130 @@
+package meridian.gateway.iso;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
+import meridian.transport.process.DurableFiles;
+import org.jspecify.annotations.Nullable;
+
+/// Gives the rows of one directory file, and for a large one keeps an index that later processes only map. The index is
+/// a cache: it is built anew whenever it is missing or the file has been touched.
+///
+/// It holds the accounts' slots, the rest of the rows, a checksum of that rest and the file's stamp, and the slots'
+/// size.
+///
+/// @param spareFolder for the index, if the file's own folder cannot be written
+record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
+    /// A file up to this size is read in less time than a process takes to start.
+    private static final int SMALL_BYTES = 1 << 20;
+
+    private static final int TAIL_BYTES = Hash.BYTES + Long.BYTES;
+
+    /// A file lock keeps out other processes, but not this one's other threads.
+    private static final Object BUILDING = new Object();
+
+    /// Null if an index would have to be built first.
+    @Nullable
+    DirectoryRows rowsAtHand() throws IOException {
+        if (!Files.exists(file)) return DirectoryRows.NONE;
+        if (Files.size(file) <= SMALL_BYTES) {
+            long bytes = AccountSlots.bytesFor(DirectoryReader.mostRowsIn(file));
+            return DirectoryReader.read(
+                    file, isChanges, new AccountSlots(Arena.ofAuto().allocate(bytes, Long.BYTES)));
+        }
+        DirectoryRows beside = mapped(file.resolveSibling(name("")));
+        return beside != null ? beside : mapped(spareFolder.resolve(name("")));
+    }
+
+    DirectoryRows rows() throws IOException {
+        DirectoryRows rows = rowsAtHand();
+        if (rows != null) return rows;
+        Path own = file.toAbsolutePath().resolveSibling("");
+        Path folder = Files.isWritable(own) ? own : Files.createDirectories(spareFolder);
+        synchronized (BUILDING) {
+            try (var channel = FileChannel.open(folder.resolve(name(".lock")), CREATE, WRITE);
+                    var _ = channel.lock()) {
+                if (rowsAtHand() == null) build(folder);
+            }
+        }
+        rows = rowsAtHand();
+        if (rows == null) throw new IOException("it changed while it was read");
+        return rows;
+    }
+
+    private void build(Path folder) throws IOException {
+        String stamp = stamp();
+        long slotBytes = AccountSlots.bytesFor(DirectoryReader.mostRowsIn(file));
+        Path partial = folder.resolve(name(".new"));
+        try {
+            try (var channel = FileChannel.open(partial, CREATE, TRUNCATE_EXISTING, READ, WRITE);
+                    var arena = Arena.ofConfined()) {
+                // Slots are filled in no order, so in a mapped file each page would be written back many times.
+                MemorySegment slots = arena.allocate(slotBytes, Long.BYTES);
+                var rest = new Writer();
+                DirectoryReader.read(file, isChanges, new AccountSlots(slots)).writeRest(rest);
+                for (long at = 0; at < slotBytes; ) {
+                    at += channel.write(slots.asSlice(at, Math.min(SMALL_BYTES, slotBytes - at))
+                            .asByteBuffer());
+                }
+                ByteBuffer tail = rest.put(checksum(stamp, slotBytes, rest.toBytes()))
+                        .u64(slotBytes)
+                        .view();
+                while (tail.hasRemaining()) channel.write(tail);
+                channel.force(true);
+            }
+            DurableFiles.move(partial, folder.resolve(name("")));
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    /// Null if there is no such index, or it is not of the file as that is now.
+    private @Nullable DirectoryRows mapped(Path index) throws IOException {
+        MemorySegment all;
+        try (var channel = FileChannel.open(index)) {
+            all = channel.map(MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+        } catch (NoSuchFileException _) {
+            return null;
+        }
+        long restEnd = all.byteSize() - TAIL_BYTES;
+        if (restEnd < 0) return null;
+        var tail = new Reader(all.asSlice(restEnd).toArray(ValueLayout.JAVA_BYTE));
+        Hash checksum = Hash.read(tail);
+        long slotBytes = tail.i64();
+        if (slotBytes < 0 || slotBytes > restEnd || restEnd - slotBytes > 2 * Files.size(file)) return null;
+        byte[] rest = all.asSlice(slotBytes, restEnd - slotBytes).toArray(ValueLayout.JAVA_BYTE);
+        if (!checksum.equals(checksum(stamp(), slotBytes, rest))) return null;
+        return DirectoryRows.readRest(new AccountSlots(all.asSlice(0, slotBytes)), new Reader(rest));
+    }
+
+    /// No program can change a file and keep its `ctime`.
+    private String stamp() throws IOException {
+        return new TreeMap<>(Files.readAttributes(file, "unix:size,ino,ctime")).toString();
+    }
+
+    private static Hash checksum(String stamp, long slotBytes, byte[] rest) {
+        return Sha256.of(
+                "directory-index/1", out -> out.text(stamp).u64(slotBytes).raw(rest));
+    }
+
+    private String name(String suffix) {
+        return file.getFileName() + ".index" + suffix;
+    }
+}

@@ -1,0 +1,120 @@
+package meridian.gateway.iso;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import meridian.client.UnavailableException;
+import meridian.gateway.json.Invalid;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.roster.Roster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A directory that is large enough to get an index.
+class DirectoryTest {
+    private static final int ROWS = 20_000;
+    private static final String IBAN = "DE89370400440532013000";
+
+    private Roster roster;
+    private String first;
+    private String second;
+    private Path file;
+    private Path index;
+
+    @BeforeEach
+    void write(@TempDir Path dir) throws IOException {
+        roster = Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
+                .roster();
+        first = roster.bank(0).name();
+        second = roster.bank(1).name();
+        var rows = new StringBuilder(
+                "type,identifier,target\nbic,TESTDEFF," + second + "\niban," + IBAN + "," + second + "-7\n");
+        for (int i = 0; i < ROWS; i++) rows.append("account," + numbered(i) + "," + first + "-" + i + "\n");
+        file = Files.writeString(dir.resolve(Directory.NAME), rows);
+        index = dir.resolve("directory.csv.index");
+    }
+
+    @Test
+    void changesTakeEffectWithoutTheMainFileBeingReadAgain() throws IOException {
+        var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
+        assertEquals(ROWS + 2, directory.reload(roster).size());
+        Object built = Files.getAttribute(index, "unix:ctime");
+        Files.writeString(file.resolveSibling(Directory.CHANGES), """
+                type,identifier,target,action
+                iban,%1$s,%2$s-8,
+                iban,%1$s,%2$s-9,set
+                account,%3$s,%2$s-5,remove
+                account,new,%2$s-6,
+                bic,TESTDEFF,%2$s,remove
+                """.formatted(IBAN, first, numbered(5)));
+        assertEquals(1, directory.under(roster).bankWithBic("TESTDEFF"));
+
+        Directory changed = directory.reload(roster);
+
+        assertEquals(new AccountId(0, 9), changed.accountWithIban(IBAN));
+        assertEquals(new AccountId(0, 6), changed.accountAt(0, "new"));
+        assertEquals(-1, changed.bankWithBic("TESTDEFF"));
+        for (int i = 0; i < ROWS; i++)
+            assertEquals(i == 5 ? null : new AccountId(0, i), changed.accountAt(0, numbered(i)));
+        assertNull(changed.accountAt(1, numbered(1)));
+        assertEquals(
+                4,
+                DirectoryFile.open(file, index.resolveSibling("data"), roster)
+                        .under(roster)
+                        .changes());
+        assertEquals(built, Files.getAttribute(index, "unix:ctime"));
+    }
+
+    @Test
+    void anIndexIsNeverUsedForAFileThatHasChanged() throws IOException {
+        assertEquals(new AccountId(1, 7), Directory.read(file, roster).accountWithIban(IBAN));
+        FileTime written = Files.getLastModifiedTime(file);
+        Files.writeString(file, Files.readString(file).replace(second + "-7", second + "-8"));
+        Files.setLastModifiedTime(file, written);
+        assertEquals(new AccountId(1, 8), Directory.read(file, roster).accountWithIban(IBAN));
+    }
+
+    @Test
+    void aDamagedIndexNeverNamesAnotherAccount() throws IOException {
+        Directory.read(file, roster);
+        try (var channel = FileChannel.open(index, WRITE)) {
+            for (int at = 0; at < 10_000; at += 56) channel.write(ByteBuffer.wrap(new byte[] {77}), at);
+            Directory damaged = Directory.read(file, roster);
+            int lost = 0;
+            for (int i = 0; i < ROWS; i++) {
+                AccountId found = damaged.accountAt(0, numbered(i));
+                if (found == null) lost++;
+                else assertEquals(i, found.number());
+            }
+            assertNotEquals(0, lost);
+            channel.truncate(channel.size() - 1);
+        }
+        assertEquals(new AccountId(1, 7), Directory.read(file, roster).accountWithIban(IBAN));
+    }
+
+    @Test
+    void aMistakeIsNamedAndNoTableIsUsedInItsPlace() throws IOException {
+        Files.writeString(file, Files.readString(file) + "iban," + IBAN + "," + second + "-8\n");
+        var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
+        String said =
+                assertThrows(Invalid.class, () -> directory.reload(roster)).explanation();
+        assertTrue(said.contains("row " + (ROWS + 4) + ": the identifier already"), said);
+        assertThrows(UnavailableException.class, () -> directory.under(roster));
+    }
+
+    private static String numbered(int i) {
+        return "0".repeat(40) + i;
+    }
+}
