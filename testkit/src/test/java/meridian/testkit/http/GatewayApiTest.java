@@ -156,6 +156,8 @@ class GatewayApiTest {
             "1.00"      | "1","amount":"2"       | repeated_field
             "1.00"      | "1","currency":"USD"   | unknown_field
             "1.00"      | "1","deadline_ms":-1   | wrong_type
+            "1.00"      | "1","deadline_ms":false | wrong_type
+            "1.00"      | "1","reference":false  | wrong_type
             "1.00"      | "1","reference":"xyz"  | invalid_reference
             B02-5       | B99-5                  | invalid_account
             B02-5       | B02-281474976710656    | invalid_account
@@ -181,6 +183,17 @@ class GatewayApiTest {
         assertEquals("bad_parameter", post("/v1/transfers?receipts=yes", one).field("error"));
         assertEquals("bad_parameter", post("/v1/transfers?dry_run=true", one).field("error"));
         assertEquals("1000.00", balanceOf("B01-6"));
+    }
+
+    @Test
+    void whatACallWouldIgnoreIsRefused() throws Exception {
+        String cancel = "/v1/transfers/" + UUID.randomUUID() + "/cancel?timeout_ms=60000";
+        assertEquals("unexpected_body", ledger.asBank("B01", cancel, "{\"amount\": \"1.00\"}").field("error"));
+        assertEquals("cancelled", ledger.asBank("B01", cancel, "{}").field("status"));
+        assertEquals("unexpected_body", ledger.asBank("B01/operate", "/v1/takeover", "{\"bank\": \"B02\"}").field("error"));
+        for (String path : List.of("/health?bank=B02", "/metrics?name=x", "/v1/days/1/statement?date=2027-01-05")) {
+            assertEquals("bad_parameter", ledger.asBank("B01", path, null).field("error"), path);
+        }
     }
 
     @Test

@@ -41,14 +41,21 @@ final class Exchange {
         charge(OVERHEAD_BYTES);
     }
 
+    /// Charges for a body of this length before it comes, which spares copies and refuses early.
+    void makeRoom(long length) {
+        if (length <= body.length) return;
+        if (length > maxBodyBytes) {
+            throw new HttpError(413, "request_too_large", "a body may have at most " + maxBodyBytes + " bytes");
+        }
+        int capacity = Math.clamp(2L * body.length, (int) length, maxBodyBytes);
+        charge(capacity - body.length);
+        body = Arrays.copyOf(body, capacity);
+    }
+
     void append(ByteBuf chunk) {
         int added = chunk.readableBytes();
         if (added == 0) return;
-        if (added > maxBodyBytes - bodyBytes) throw tooLarge(maxBodyBytes);
-        charge(added);
-        if (bodyBytes + added > body.length) {
-            body = Arrays.copyOf(body, Math.clamp(2L * bodyBytes, bodyBytes + added, maxBodyBytes));
-        }
+        makeRoom((long) bodyBytes + added);
         chunk.readBytes(body, bodyBytes, added);
         bodyBytes += added;
     }
@@ -100,10 +107,6 @@ final class Exchange {
         party.bytes().giveBack(charged);
         Semaphore held = turn;
         if (held != null) held.release();
-    }
-
-    static HttpError tooLarge(int maxBodyBytes) {
-        return new HttpError(413, "request_too_large", "a body may have at most " + maxBodyBytes + " bytes");
     }
 
     static HttpError overloaded(String cause) {

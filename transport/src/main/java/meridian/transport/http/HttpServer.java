@@ -1,5 +1,6 @@
 package meridian.transport.http;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
@@ -43,6 +44,9 @@ public final class HttpServer implements AutoCloseable {
         this.lobby = new Lobby(shares);
         this.handshakes = Shares.threads("http-handshakes", shares.lobbySeats());
         this.listener = threads.listen(Addresses.resolve(settings.listen()), this::accept);
+        // Linux then holds a new connection for up to a second until it speaks, so a caller that is slow to begin
+        // does not use up its time in the lobby.
+        listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
         listener.pipeline().addFirst(lobby);
     }
 

@@ -1,5 +1,7 @@
 package meridian.transport.http;
 
+import java.time.Duration;
+import meridian.protocol.flow.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -11,10 +13,12 @@ final class Party {
 
     private final Quota bytes;
     private final Quota connections;
+    private final TokenBucket uploads;
     private final Executor workers;
     private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
 
-    Party(Quota bytes, Quota connections, Executor workers) {
+    Party(Quota bytes, Quota connections, long bytesPerSecond, Executor workers) {
+ this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.bytes = bytes;
         this.connections = connections;
         this.workers = workers;
@@ -27,6 +31,11 @@ final class Party {
 
     Quota connections() {
         return connections;
+    }
+
+    /// Paces its bodies, since all parties pay for the garbage that they make.
+    TokenBucket uploads() {
+        return uploads;
     }
 
     /// For large bodies, which would hold up all the other connections of a socket thread.

@@ -8,7 +8,7 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
 import meridian.transport.io.IoThreads;
 
-/// Netty's decoder, made to stop between two requests. Not reading the socket is too coarse, since one read can hold
+/// Netty's decoder, made to stop at any point. Not reading the socket is too coarse, since one read can hold
 /// thousands of them. Confined to the connection's thread.
 final class PausingDecoder extends HttpRequestDecoder {
     /// What it tells the next handler.

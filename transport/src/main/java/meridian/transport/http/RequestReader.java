@@ -43,10 +43,14 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// Whose connection it is: the first party that showed a token on it.
     private @Nullable Party owner;
 
+    /// Who is charged for the latest request.
+    private Party party;
+
     private @Nullable Exchange current;
     private Manner manner = Manner.LAST;
     private boolean holdsBackTheNext;
-    private boolean isPaced;
+    private int timedPauses;
+    private boolean isInBody;
     private boolean isLast;
 
     RequestReader(
@@ -55,6 +59,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         this.limits = limits;
         this.shares = shares;
         this.lobby = lobby;
+        this.party = shares.of(null);
         this.channel = channel;
         this.decoder = decoder;
         this.responses = new ResponseWriter(channel, limits.idle(), decoder::hasDiscarded, this::answerLeft);
@@ -80,6 +85,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (isLast) return;
+        if (part instanceof HttpContent content) paceUpload(content.content().readableBytes());
         try {
             if (part.decoderResult().isFailure()) {
                 manner = Manner.LAST;
@@ -98,6 +104,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void begin(HttpRequest head) {
+        isInBody = true;
         deadline.requestBegan(System.nanoTime());
         Manner asked = Manner.of(head);
         boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
@@ -106,12 +113,12 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         // A caller that waits for "100 Continue" and is refused may or may not send its body.
         if (!awaitsContinue) manner = asked;
         var request = new Request(head, channel.eventLoop());
-        Party party = shares.of(routes.partyOf(request));
+        party = shares.of(routes.partyOf(request));
         boolean isKnown = shares.isKnown(party);
-        if (isKnown && owner == null) belongTo(party);
+        if (isKnown && owner == null) takeConnection();
         Routes.Handler handler = routes.admit(request);
-        if (HttpUtil.getContentLength(head, 0L) > limits.bodyBytes()) throw Exchange.tooLarge(limits.bodyBytes());
         current = new Exchange(request, handler, party, limits.bodyBytes());
+        current.makeRoom(HttpUtil.getContentLength(head, 0L));
         if (isKnown) current.chargeOverhead();
         else countUncharged();
         holdsBackTheNext |= current.isCostly();
@@ -119,7 +126,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (awaitsContinue) responses.sendContinue();
     }
 
-    private void belongTo(Party party) {
+    private void takeConnection() {
         if (!party.connections().tryTake(1)) {
             manner = manner.last();
             throw Exchange.overloaded("connections fill its share");
@@ -152,16 +159,28 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void endRequest() {
+        isInBody = false;
         deadline.requestEnded(System.nanoTime());
         if (!manner.keepAlive()) readNoMore();
         if (isLast) return;
-        long wait = holdsBackTheNext ? uncharged.nanosUntilTokens(System.nanoTime()) : 0;
-        if (wait > 0) {
-            isPaced = true;
-            var _ = channel.eventLoop().schedule(this::endPause, wait, TimeUnit.NANOSECONDS);
-        }
+        if (holdsBackTheNext) pauseFor(uncharged.nanosUntilTokens(System.nanoTime()));
         if (responses.outstanding() == 0) holdsBackTheNext = false;
         if (mustWait()) decoder.pause();
+    }
+
+    /// Bytes that are discarded count too.
+    private void paceUpload(int bytes) {
+        if (bytes == 0) return;
+        long now = System.nanoTime();
+        party.uploads().take(bytes, now);
+        pauseFor(party.uploads().nanosUntilTokens(now));
+    }
+
+    private void pauseFor(long nanos) {
+        if (nanos == 0) return;
+        timedPauses++;
+        decoder.pause();
+        var _ = channel.eventLoop().schedule(this::endPause, nanos, TimeUnit.NANOSECONDS);
     }
 
     private void readNoMore() {
@@ -170,11 +189,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private boolean mustWait() {
-        return isPaced || responses.outstanding() >= (holdsBackTheNext ? 1 : MAX_PIPELINED) || !channel.isWritable();
+        if (timedPauses > 0) return true;
+        if (isInBody) return false;
+        return responses.outstanding() >= (holdsBackTheNext ? 1 : MAX_PIPELINED) || !channel.isWritable();
     }
 
     private void endPause() {
-        isPaced = false;
+        timedPauses--;
         resumeIfFree();
     }
 
@@ -185,7 +206,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void resumeIfFree() {
         if (!decoder.isPaused() || isLast || mustWait()) return;
-        holdsBackTheNext = false;
+        if (!isInBody) holdsBackTheNext = false;
         decoder.resume(channel.pipeline().context(decoder));
     }
 

@@ -19,6 +19,11 @@ final class Shares {
     private static final System.Logger LOG = System.getLogger(Shares.class.getName());
     private static final int MIN_LOBBY = 256;
 
+    /// About 400,000 transfers. A party that has the server to itself is not paced.
+    private static final long PARTY_BYTES_PER_SECOND = 48 << 20;
+
+    private static final long STRANGERS_BYTES_PER_SECOND = 8 << 20;
+
     private final Map<String, Party> parties = new HashMap<>();
     private final Party strangers;
     private final int lobbySeats;
@@ -46,11 +51,11 @@ final class Shares {
                     new Party(
                             new Quota(ownBytes, commonBytes),
                             new Quota(ownConnections, commonConnections),
-                            threads("http-" + name, Integer.MAX_VALUE)));
+                            names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND, threads("http-" + name, Integer.MAX_VALUE)));
         }
         var nothing = new AtomicLong();
         strangers = new Party(
-                new Quota(ownBytes, nothing), new Quota(0, nothing), threads("http-strangers", Integer.MAX_VALUE));
+                new Quota(ownBytes, nothing), new Quota(0, nothing), STRANGERS_BYTES_PER_SECOND, threads("http-strangers", Integer.MAX_VALUE));
     }
 
     static long openFileLimit() {

@@ -116,15 +116,15 @@ class SharesTest {
     @Test
     void idleStrangersStayWithinTheOpenFilesAndDriveOutNeitherOldNorNewCallers() throws Exception {
         serve(0, LONG, LONG, 100);
-        Socket old = send("");
+        Socket old = send("P");
         var strangers = new Socket[100];
-        for (int i = 0; i < strangers.length; i++) strangers[i] = send("");
+        for (int i = 0; i < strangers.length; i++) strangers[i] = send("G");
 
         for (int i = 25; i < 75; i++)
             assertEquals(-1, strangers[i].getInputStream().read());
         assertEquals(200, status(send(head("GET /health", "", 0))));
         assertEquals(200, pay("good", 100));
-        old.getOutputStream().write(head("POST /pay", "good", 0).getBytes(UTF_8));
+        old.getOutputStream().write(head("OST /pay", "good", 0).getBytes(UTF_8));
         assertEquals(200, status(old));
     }
 
@@ -136,6 +136,14 @@ class SharesTest {
 
         assertEquals(30, leaked);
         for (int i = 0; i < 10; i++) assertEquals(200, status(send(head("GET /health", "good", 0))));
+    }
+
+    @Test
+    void aPartysUploadsArePaced() throws Exception {
+        serve(BODY_BYTES, LONG, LONG, Long.MAX_VALUE);
+        long start = System.nanoTime();
+        for (int i = 0; i < 32; i++) assertEquals(200, pay("greedy", BODY_BYTES));
+        assertTrue(System.nanoTime() - start > Duration.ofMillis(500).toNanos());
     }
 
     @Test
