@@ -93,11 +93,7 @@ public record GatewaySettings(
 
     /// Every path in the result is absolute.
     public static GatewaySettings read(Path file) {
-        return SettingsFile.parse(file, "bad_settings", bytes -> {
-            JsonNode json = Json.parse(bytes);
-            if (!json.path("format").stringValue("").equals(FIRST_FORMAT)) Json.requireFormat(json, FORMAT);
-            return fromJson(json, new SettingsFile(file));
-        });
+        return new SettingsFile(file).read(FORMAT, FIRST_FORMAT, GatewaySettings::fromJson);
     }
 
     private static GatewaySettings fromJson(JsonNode json, SettingsFile file) {

@@ -72,7 +72,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private void open(Ports ports, Consumer<String> onStop) {
         Signer identity = KeyFile.read(settings.identityKey());
-        var access = new Access(settings.http(), settings.tokenFile());
+        var access = new Access(settings.http(), settings.tokenFile(), settings.readTokenFile());
         resources.add(FolderLock.acquire(settings.data()).upgraded());
         // A disk knows no priorities, so giving way means not reading. To the replica that is only a slow disk.
         FileDisk disk = FileDisk.at(settings.data(), () -> Rush.waitWhile(this::isInTheGatewaysWay));

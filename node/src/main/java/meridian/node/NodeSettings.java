@@ -17,6 +17,7 @@ import tools.jackson.databind.JsonNode;
 /// @param openingBalances the file whose digest is in the genesis
 /// @param listen for other nodes and gateways, where that differs from the node's address on the ledger
 /// @param tokenFile guards the exports, and off loopback everything but `/health`
+/// @param readTokenFile admits to status, metrics and evidence alone
 public record NodeSettings(
         String name,
         Path genesis,
@@ -26,8 +27,12 @@ public record NodeSettings(
         @Nullable Address listen,
         HttpSettings http,
         @Nullable Path tokenFile,
+        @Nullable Path readTokenFile,
         FollowerSettings follower) {
-    private static final String FORMAT = "meridian-node/1";
+    private static final String FORMAT = "meridian-node/2";
+
+    /// It had no `read_token_file`, and is read as it is.
+    private static final String FIRST_FORMAT = "meridian-node/1";
 
     /// With the default retention and snapshots.
     public NodeSettings(
@@ -38,17 +43,29 @@ public record NodeSettings(
             Path data,
             @Nullable Address listen,
             HttpSettings http,
-            @Nullable Path tokenFile) {
-        this(name, genesis, openingBalances, identityKey, data, listen, http, tokenFile, FollowerSettings.defaults());
+            @Nullable Path tokenFile,
+            @Nullable Path readTokenFile) {
+        this(
+                name,
+                genesis,
+                openingBalances,
+                identityKey,
+                data,
+                listen,
+                http,
+                tokenFile,
+                readTokenFile,
+                FollowerSettings.defaults());
     }
 
     public NodeSettings withData(Path folder) {
-        return new NodeSettings(name, genesis, openingBalances, identityKey, folder, listen, http, tokenFile, follower);
+        return new NodeSettings(
+                name, genesis, openingBalances, identityKey, folder, listen, http, tokenFile, readTokenFile, follower);
     }
 
     /// Every path in the result is absolute.
     public static NodeSettings read(Path file) {
-        return new SettingsFile(file).read(FORMAT, NodeSettings::fromJson);
+        return new SettingsFile(file).read(FORMAT, FIRST_FORMAT, NodeSettings::fromJson);
     }
 
     private static NodeSettings fromJson(JsonNode json, SettingsFile file) {
@@ -63,6 +80,7 @@ public record NodeSettings(
                 "listen",
                 "http",
                 "token_file",
+                "read_token_file",
                 "retention",
                 "tail_bytes",
                 "snapshot_operations");
@@ -75,6 +93,7 @@ public record NodeSettings(
                 Json.optional(json, "listen", Address::parse),
                 HttpSettings.fromJson(Json.child(json, "http"), file),
                 file.optionalPath(json, "token_file"),
+                file.optionalPath(json, "read_token_file"),
                 followerIn(json).withStorage(storageIn(json)));
     }
 
@@ -106,6 +125,7 @@ public record NodeSettings(
         if (listen != null) json.put("listen", listen.toString());
         json.set("http", http.toJson());
         if (tokenFile != null) json.put("token_file", tokenFile.toString());
+        if (readTokenFile != null) json.put("read_token_file", readTokenFile.toString());
         if (follower.snapshotWork() != FollowerSettings.defaults().snapshotWork()) {
             json.put("snapshot_operations", follower.snapshotWork());
         }

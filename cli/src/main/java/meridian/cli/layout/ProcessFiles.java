@@ -46,6 +46,7 @@ final class ProcessFiles {
     private static final String TREASURY_KEY = "treasury.key";
     private static final String GOVERNANCE_KEY = "governance.key";
     private static final String TOKEN = "token";
+    private static final String READ_TOKEN = "read.token";
     private static final String DATA = "data";
 
     /// A process's HTTP server.
@@ -98,7 +99,9 @@ final class ProcessFiles {
                 Path.of(DATA),
                 listening(peers),
                 http.settings(),
-                Path.of(TOKEN));
+                Path.of(TOKEN),
+                Path.of(READ_TOKEN));
+        Token.create(dir.resolve(name, READ_TOKEN));
         DurableFiles.write(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
         return entry(name, bank, http, Token.create(dir.resolve(name, TOKEN)));
     }

@@ -1,6 +1,7 @@
 package meridian.node.http;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -14,19 +15,25 @@ import meridian.transport.http.Token;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
-/// Who may call what on a node. Off loopback it is always the token's holder alone.
+/// Who may call what on a node. Off loopback it is always a token's holder alone.
 public final class Access {
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(?i)(localhost|127\\.[0-9.]+|\\[::1])(:[0-9]+)?");
 
     private static final String OPERATOR = "operator";
+    private static final String READER = "read";
 
     private final boolean loopback;
     private final @Nullable Token token;
+    private final @Nullable Token readToken;
 
     /// Refuses to go off loopback without a token, and TLS files that cannot serve.
-    public Access(HttpSettings http, @Nullable Path tokenFile) {
+    public Access(HttpSettings http, @Nullable Path tokenFile, @Nullable Path readTokenFile) {
         loopback = http.isLoopback();
         token = tokenFile == null ? null : Token.read(tokenFile);
+        readToken = readTokenFile == null ? null : Token.read(readTokenFile);
+        if (readToken != null && readToken.equals(token)) {
+            throw new StartupException("shared_token", readTokenFile + " holds a token that is listed already");
+        }
         if (!loopback && token == null) {
             throw new StartupException("token_required", http.listen() + " is not loopback, so it needs a token_file");
         }
@@ -35,13 +42,16 @@ public final class Access {
 
     /// Whom each token's requests are charged to.
     Map<Token, String> parties() {
-        return token == null ? Map.of() : Map.of(token, OPERATOR);
+        var parties = new HashMap<Token, String>();
+        if (token != null) parties.put(token, OPERATOR);
+        if (readToken != null) parties.put(readToken, READER);
+        return parties;
     }
 
     /// For what shows no account data. On loopback it needs no token. Such a call has no parameters.
     public Guard observer(Handler handler) {
         return request -> {
-            Handler admitted = admitted(handler, isLocal(request) || hasToken(request));
+            Handler admitted = admitted(handler, isLocal(request) || hasToken(request) || hasReadToken(request));
             request.allowOnly(Set.of());
             return admitted;
         };
@@ -50,8 +60,14 @@ public final class Access {
     /// For account data and for changes, which are logged. If the node has a token, it is needed on loopback too.
     public Guard operator(Handler handler) {
         Handler logged = Audit.logging(OPERATOR, handler);
-        return request ->
-                admitted(logged, token == null ? isLocal(request) && !isFromPage(request) : hasToken(request));
+        return request -> {
+            if (hasReadToken(request)) {
+                Audit.logDenial(READER, request.method() + " " + request.path(), "missing_scope");
+                throw new HttpError(
+                        403, "missing_scope", "the read token admits to status, metrics and evidence alone");
+            }
+            return admitted(logged, token == null ? isLocal(request) && !isFromPage(request) : hasToken(request));
+        };
     }
 
     /// A web page can point a name of its own at 127.0.0.1, but the browser then sends that name as the host.
@@ -62,6 +78,10 @@ public final class Access {
 
     private static boolean isFromPage(Request request) {
         return request.header("origin") != null;
+    }
+
+    private boolean hasReadToken(Request request) {
+        return readToken != null && readToken.equals(Token.shownBy(request));
     }
 
     private boolean hasToken(Request request) {

@@ -188,9 +188,14 @@ class GatewayApiTest {
     @Test
     void whatACallWouldIgnoreIsRefused() throws Exception {
         String cancel = "/v1/transfers/" + UUID.randomUUID() + "/cancel?timeout_ms=60000";
-        assertEquals("unexpected_body", ledger.asBank("B01", cancel, "{\"amount\": \"1.00\"}").field("error"));
+        assertEquals(
+                "unexpected_body",
+                ledger.asBank("B01", cancel, "{\"amount\": \"1.00\"}").field("error"));
         assertEquals("cancelled", ledger.asBank("B01", cancel, "{}").field("status"));
-        assertEquals("unexpected_body", ledger.asBank("B01/operate", "/v1/takeover", "{\"bank\": \"B02\"}").field("error"));
+        assertEquals(
+                "unexpected_body",
+                ledger.asBank("B01/operate", "/v1/takeover", "{\"bank\": \"B02\"}")
+                        .field("error"));
         for (String path : List.of("/health?bank=B02", "/metrics?name=x", "/v1/days/1/statement?date=2027-01-05")) {
             assertEquals("bad_parameter", ledger.asBank("B01", path, null).field("error"), path);
         }

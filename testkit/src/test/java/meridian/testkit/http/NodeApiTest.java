@@ -107,6 +107,15 @@ class NodeApiTest {
     }
 
     @Test
+    void theReadTokenNeitherExportsNorOffersActs() throws Exception {
+        assertEquals(200, ledger.asReader(WATCHER, "/metrics", null).status());
+        assertEquals(403, ledger.asReader(WATCHER, "/v1/exports/balances", null).status());
+        assertEquals(403, ledger.asReader(WATCHER, "/v1/acts", "").status());
+        assertEquals(
+                400, ledger.asReader(WATCHER, "/v1/status?min_height=9", null).status());
+    }
+
+    @Test
     void aBrowserShowsTheCommitteeAndDrawsThePlots(@TempDir Path profile) throws Exception {
         assumeTrue(Browser.isInstalled(), "chromium is not on the PATH");
         await(

@@ -111,7 +111,8 @@ final class SmallLedger implements AutoCloseable {
                 Path.of(node),
                 null,
                 httpOf(node),
-                tokenOf(node));
+                tokenOf(node),
+                tokenOf(node + "-read"));
         Files.write(settingsOf(node), settings.toJson());
         return secrets.description();
     }
@@ -194,6 +195,10 @@ final class SmallLedger implements AutoCloseable {
 
     Answer asOperator(String node, String path) throws Exception {
         return call(node, tokens.get(node), path, null);
+    }
+
+    Answer asReader(String node, String path, @Nullable String body) throws Exception {
+        return call(node, tokens.get(node + "-read"), path, body);
     }
 
     Answer call(String process, @Nullable String token, String path, @Nullable String body) throws Exception {

@@ -87,7 +87,11 @@ final class Exchange {
     private void awaitTurn(Channel channel, Duration patience) {
         Semaphore turns = party.turnsAt(request.route());
         try {
-            if (turns.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) turn = turns;
+            if (turns.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+                turn = turns;
+                party.costlyCalls().take(1, System.nanoTime());
+                TimeUnit.NANOSECONDS.sleep(party.costlyCalls().nanosUntilTokens(System.nanoTime()));
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

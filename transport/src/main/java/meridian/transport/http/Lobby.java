@@ -1,6 +1,5 @@
 package meridian.transport.http;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import meridian.transport.io.IoThreads;
 
 /// The connections that have not shown a token. Half of the seats are kept by whoever came first, so a flood cannot

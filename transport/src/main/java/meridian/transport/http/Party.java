@@ -1,11 +1,11 @@
 package meridian.transport.http;
 
 import java.time.Duration;
-import meridian.protocol.flow.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import meridian.protocol.flow.TokenBucket;
 
 /// Whoever is charged for a request, with its share of the server.
 final class Party {
@@ -14,11 +14,13 @@ final class Party {
     private final Quota bytes;
     private final Quota connections;
     private final TokenBucket uploads;
+    private final TokenBucket costlyCalls;
     private final Executor workers;
     private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
 
-    Party(Quota bytes, Quota connections, long bytesPerSecond, Executor workers) {
- this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
+    Party(Quota bytes, Quota connections, long bytesPerSecond, long costlyPerSecond, Executor workers) {
+        this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
+        this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.bytes = bytes;
         this.connections = connections;
         this.workers = workers;
@@ -36,6 +38,10 @@ final class Party {
     /// Paces its bodies, since all parties pay for the garbage that they make.
     TokenBucket uploads() {
         return uploads;
+    }
+
+    TokenBucket costlyCalls() {
+        return costlyCalls;
     }
 
     /// For large bodies, which would hold up all the other connections of a socket thread.

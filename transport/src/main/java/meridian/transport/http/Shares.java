@@ -23,6 +23,7 @@ final class Shares {
     private static final long PARTY_BYTES_PER_SECOND = 48 << 20;
 
     private static final long STRANGERS_BYTES_PER_SECOND = 8 << 20;
+    private static final long STRANGERS_COSTLY_PER_SECOND = 20;
 
     private final Map<String, Party> parties = new HashMap<>();
     private final Party strangers;
@@ -51,11 +52,17 @@ final class Shares {
                     new Party(
                             new Quota(ownBytes, commonBytes),
                             new Quota(ownConnections, commonConnections),
-                            names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND, threads("http-" + name, Integer.MAX_VALUE)));
+                            names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
+                            Long.MAX_VALUE,
+                            threads("http-" + name, Integer.MAX_VALUE)));
         }
         var nothing = new AtomicLong();
         strangers = new Party(
-                new Quota(ownBytes, nothing), new Quota(0, nothing), STRANGERS_BYTES_PER_SECOND, threads("http-strangers", Integer.MAX_VALUE));
+                new Quota(ownBytes, nothing),
+                new Quota(0, nothing),
+                STRANGERS_BYTES_PER_SECOND,
+                STRANGERS_COSTLY_PER_SECOND,
+                threads("http-strangers", Integer.MAX_VALUE));
     }
 
     static long openFileLimit() {

@@ -20,9 +20,14 @@ public record SettingsFile(Path location) {
 
     /// Parses the file, which must have this `format` field.
     public <T> T read(String format, BiFunction<JsonNode, SettingsFile, T> parser) {
+        return read(format, format, parser);
+    }
+
+    /// The same, where the parser also reads an earlier format.
+    public <T> T read(String format, String earlier, BiFunction<JsonNode, SettingsFile, T> parser) {
         return parse(location, "bad_settings", bytes -> {
             JsonNode json = Json.parse(bytes);
-            Json.requireFormat(json, format);
+            if (!json.path("format").stringValue("").equals(earlier)) Json.requireFormat(json, format);
             return parser.apply(json, this);
         });
     }
