@@ -12,6 +12,11 @@ much. Voters allow 32 MiB. The simulator never saw it, since its signatures have
 Three limits stood behind the first. The JSON parser bounds the length of a string, and a report is one string. A report
 could hold 65,536 blocks, though empty ones do not count against the voters' limit. And a plan held every member's copy
 of the backlog: 470 MB of hexadecimal with seven seats, and more than a file may have with 31. It now holds each block once.
+Two more were found beside them: `verify` and the roster file that a restart writes each had a limit below the 65,536
+handovers that they may carry.
+
+A random seed showed another way for the ceremony to fail. The default members were chosen from the last certified
+roster, and an act in the backlog could bar or rest one of them. They are now chosen after the backlog has been played.
 
 The same library call hid another fault. Any exception in a check read as an invalid signature, so a report that was too
 long, or a library that could not load from a `noexec` folder, looked like a forgery. On a node that would have made

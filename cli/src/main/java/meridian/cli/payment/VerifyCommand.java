@@ -12,6 +12,7 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.wire.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,8 +23,7 @@ import picocli.CommandLine.Parameters;
         name = "verify",
         description = "Check a receipt, balance proof or misbehaviour proof offline, and print what it proves.")
 public final class VerifyCommand implements Subcommand {
-    /// Room for the most handovers that a proof may carry, with seven seats.
-    private static final int MAX_FILE_BYTES = 128 << 20;
+    private static final int MAX_FILE_BYTES = EpochChain.MAX_FILE_BYTES;
 
     @Parameters(paramLabel = "FILE", description = "The proof, in JSON.")
     Path file = Path.of("");

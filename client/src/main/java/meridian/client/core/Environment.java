@@ -32,6 +32,6 @@ public record Environment(
         RandomGenerator random) {
     /// For logs.
     String bankName() {
-        return roster.hasBank(bank) ? roster.bank(bank).name() : "bank " + bank;
+        return roster.nameOfBank(bank);
     }
 }

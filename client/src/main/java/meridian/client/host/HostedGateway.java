@@ -145,7 +145,10 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     private void report(Throwable cause) {
-        LOG.log(Level.ERROR, "the gateway of bank " + gateway.bank() + " has stopped: " + cause, cause);
+        LOG.log(
+                Level.ERROR,
+                "the gateway of " + gateway.roster().nameOfBank(gateway.bank()) + " has stopped: " + cause,
+                cause);
         opened.completeExceptionally(cause);
         failure.complete(cause);
     }

@@ -58,6 +58,9 @@ public record Alarm(Code code, String detail) {
                 alarms.add(new Alarm(Code.NO_KEY_IN_FORCE, name + " has no " + kind + " key in force, and cannot pay"));
             }
             if (bank.barred()) alarms.add(new Alarm(Code.BANK_BARRED, name + " is barred from the seats for cheating"));
+            if (now.state().hasUsedUpItsEpochs(bank, now.executed()))
+                alarms.add(new Alarm(
+                        Code.EPOCHS_USED_UP, name + " has ended too many epochs to take a seat or a new key for one"));
         }
         RulesVersion rules = now.state().rules();
         int version = rules.at(now.executed().height());

@@ -59,7 +59,11 @@ public record Observation(
 
     /// Whether the rules would let this standby replace a member that fails.
     boolean couldTakeASeat(Node standby) {
-        return roster().mayHoldSeat(standby);
+        return roster().mayHoldSeat(standby)
+                && (membership == null
+                        || !membership
+                                .state()
+                                .hasUsedUpItsEpochs(roster().bank(standby.bank()), membership.executed()));
     }
 
     /// What heartbeats say of the other members. Empty unless this node votes.

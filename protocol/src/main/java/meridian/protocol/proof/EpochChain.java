@@ -21,6 +21,9 @@ public final class EpochChain {
     /// The most handovers in one file.
     public static final int MAX_HANDOVERS = 1 << 16;
 
+    /// Room for a file with that many, of seven seats each.
+    public static final int MAX_FILE_BYTES = 128 << 20;
+
     /// The most handovers in one message.
     public static final int PAGE = 256;
 

@@ -63,6 +63,11 @@ public final class Roster implements Writable {
         return banks.get(index);
     }
 
+    /// For logs and messages, which may speak of a bank that this roster does not list yet.
+    public String nameOfBank(int index) {
+        return hasBank(index) ? bank(index).name() : "bank " + index;
+    }
+
     public @Nullable Bank bankNamed(String name) {
         return banksByName.get(name);
     }

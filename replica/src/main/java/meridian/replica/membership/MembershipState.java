@@ -12,6 +12,7 @@ import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
@@ -73,6 +74,15 @@ public final class MembershipState implements Writable {
 
     public SigningDomain domain() {
         return domain;
+    }
+
+    EpochAllowance epochAllowance(Moment now) {
+        return new EpochAllowance(records.allowances(), now.ticks());
+    }
+
+    /// Whether the bank has ended so many epochs that it gets no seat, and no new key for the one that it has.
+    public boolean hasUsedUpItsEpochs(Bank bank, Moment now) {
+        return epochAllowance(now).isUsedUp(bank);
     }
 
     public Roster roster() {

@@ -46,9 +46,10 @@ final class SwapPlanner {
     /// The standbys that could take one of these members' seats now.
     List<String> readyStandbys(List<String> leaving, MembershipState state, Moment now) {
         Roster roster = state.roster();
+        EpochAllowance allowance = state.epochAllowance(now);
         return roster.nodes().stream()
                 .filter(node -> roster.isCandidate(node)
-                        && !leaving.isEmpty()
+                        && leaving.stream().anyMatch(member -> allowance.allows(new Move(member, node.name()), roster))
                         && validAttestationOf(node.name(), roster, now).isPresent())
                 .map(Node::name)
                 .toList();
@@ -65,7 +66,11 @@ final class SwapPlanner {
                 .thenComparing(new Seating(state.roster())::after)
                 .thenComparingLong(move -> lost.lastHeightOf(move.joining()));
         return leaving.stream()
-                .flatMap(member -> standbys.stream().map(standby -> new Move(member, standby)).min(best).stream())
+                .flatMap(member -> standbys.stream()
+                        .map(standby -> new Move(member, standby))
+                        .filter(move -> state.epochAllowance(now).allows(move, state.roster()))
+                        .min(best)
+                        .stream())
                 .toList();
     }
 
@@ -88,6 +93,7 @@ final class SwapPlanner {
         LostSeats lost = state.lostSeats(now);
         return moves.stream()
                 .filter(move -> !lost.isOnProbation(move.joining()))
+                .filter(move -> state.epochAllowance(now).allows(move, state.roster()))
                 .toList();
     }
 

@@ -51,6 +51,9 @@ class BoundsTest {
         ledger.enact(ledger.swap("node-1", "node-8", 5, ABSENT));
         ledger.rekey("node-1");
         ledger.assertRefused("too many epochs", ledger.swap("node-2", "node-1"));
+        assertTrue(ledger.state.hasUsedUpItsEpochs(ledger.roster().requireBank("B01"), ledger.now));
+        assertEquals(
+                List.of(), SwapPlanner.replacements(List.of("node-2"), List.of("node-1"), ledger.state, ledger.now));
 
         ledger.pass(Duration.ofHours(12));
         ledger.enact(ledger.swap("node-2", "node-1"));

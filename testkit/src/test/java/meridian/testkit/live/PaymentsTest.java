@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import meridian.cli.payment.BankGateway;
@@ -102,6 +103,18 @@ class PaymentsTest {
         Launcher.run("layout", "--hosts", "127.0.0.1", "--watchers", 0, "--dir", other)
                 .succeeded();
         Launcher.run("verify", file, "--genesis", other.resolve("genesis.json")).failedWith("ledger");
+
+        // The signature library cannot load from here, as it cannot from a folder that is mounted noexec.
+        Path unusable = Files.createFile(dir.resolve("not-a-folder"));
+        var unchecked = Launcher.runWith(
+                Map.of("MERIDIAN_OPTS", "-Djava.io.tmpdir=" + unusable),
+                "verify",
+                file,
+                "--genesis",
+                cluster.files().genesisFile());
+        unchecked.failedWith("temporary folder");
+        unchecked.failedWith(unusable.toString());
+        assertFalse(unchecked.err().contains("proves nothing"), unchecked.err());
     }
 
     private static ArrayNode signaturesIn(JsonNode receipt) {
