@@ -2,6 +2,7 @@ package meridian.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import meridian.transport.process.Rush;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +93,7 @@ public final class GatewayProcess implements AutoCloseable {
         var api = new Api(settings.http().isLoopback(), metrics, banks);
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
-        var host = resources.add(new GatewayHost());
+        var host = resources.add(new GatewayHost(Rush::waitWhile));
         resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
 
         var opening = new LinkedHashMap<HostedBank, Future<HostedGateway>>();

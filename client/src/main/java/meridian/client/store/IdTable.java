@@ -16,7 +16,6 @@ import meridian.client.core.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.wire.MalformedException;
-import meridian.transport.process.Rush;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -28,6 +27,7 @@ final class IdTable implements AutoCloseable {
 
     private final StoredIds stored;
     private final Preloaded preloaded;
+    private final RocksResources resources;
     private final Executor storing;
     private final long salt;
     private final IdRecords forFinding;
@@ -58,10 +58,11 @@ final class IdTable implements AutoCloseable {
 
     private CompletableFuture<Void> lastButOneStored = lastStored;
 
-    private IdTable(StoredIds stored, Executor storing, IndexSummary summary) {
+    private IdTable(StoredIds stored, RocksResources resources, IndexSummary summary) {
         this.stored = stored;
         preloaded = new Preloaded(stored);
-        this.storing = storing;
+        this.resources = resources;
+ this.storing = resources.storing();
         this.summary = summary;
         sealed = summary;
         salt = summary.salt();
@@ -79,7 +80,7 @@ final class IdTable implements AutoCloseable {
             IndexSummary summary = stored.summary();
             if (summary == null)
                 summary = new IndexSummary(ledger, bank, new SecureRandom().nextLong(), 0, Marker.START);
-            var table = new IdTable(stored, resources.storing(), summary);
+            var table = new IdTable(stored, resources, summary);
             if (summary.ids() == 0) stored.beginMerging();
             table.renewFilterIfDue();
             return table;
@@ -254,7 +255,7 @@ final class IdTable implements AutoCloseable {
     /// The first filter and any merge that a crash cut short read in proportion to the bank's history, and only save
     /// time later. So they wait while the host's processes are starting. Says whether the table is still open.
     private boolean awaitQuiet() throws RocksDBException {
-        Rush.waitWhile(() -> !closing);
+        resources.putOffChoresWhile(() -> !closing);
         if (!closing) stored.beginMerging();
         return !closing;
     }

@@ -1,5 +1,7 @@
 package meridian.client.store;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -81,7 +83,16 @@ public final class RocksResources implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
 
+    private final Consumer<BooleanSupplier> beforeChores;
+
     public RocksResources() {
+        this(_ -> {});
+    }
+
+    /// `beforeChores` may block to put off heavy work that no call waits for, while the condition that it is given
+    /// holds.
+    public RocksResources(Consumer<BooleanSupplier> beforeChores) {
+        this.beforeChores = beforeChores;
         int cores = Runtime.getRuntime().availableProcessors();
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 2, 3, 8), Priority.LOW);
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 4, 1, 4), Priority.HIGH);
@@ -89,6 +100,10 @@ public final class RocksResources implements AutoCloseable {
 
     Options options() {
         return options;
+    }
+
+    void putOffChoresWhile(BooleanSupplier condition) {
+        beforeChores.accept(condition);
     }
 
     /// The threads that write to RocksDB.
