@@ -9,6 +9,7 @@
   <modules>
     <module>protocol</module>
     <module>transport</module>
+    <module>server</module>
     <module>replica</module>
     <module>node</module>
     <module>client</module>
@@ -22,6 +23,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.os>linux</native.os>
     <native.arch>x86_64</native.arch>
+    <netty.version>4.2.17.Final</netty.version>
   </properties>
 
   <dependencies>

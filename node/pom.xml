@@ -16,13 +16,8 @@
     </dependency>
     <dependency>
       <groupId>meridian</groupId>
-      <artifactId>meridian-transport</artifactId>
+      <artifactId>meridian-server</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-      <version>1.18.0</version>
     </dependency>
   </dependencies>
 

@@ -8,10 +8,6 @@
   </parent>
   <artifactId>meridian-transport</artifactId>
 
-  <properties>
-    <netty.version>4.2.17.Final</netty.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>meridian</groupId>
@@ -21,11 +17,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
-      <version>${netty.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
       <version>${netty.version}</version>
     </dependency>
     <dependency>
@@ -54,18 +45,21 @@
       <version>2.0.81.Final</version>
       <scope>runtime</scope>
     </dependency>
-    <!-- Only the node and gateway processes publish metrics, so a bank that embeds the SDK does not get this. -->
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-      <version>1.18.0</version>
-      <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- The server's tests share FreePorts. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -2,11 +2,11 @@ package meridian.gateway;
 
 import java.util.concurrent.CompletableFuture;
 import meridian.client.ClientSettings;
+import meridian.server.process.JsonLog;
+import meridian.server.process.Launch;
+import meridian.server.process.Preload;
+import meridian.server.process.Rush;
 import meridian.transport.process.Fatal;
-import meridian.transport.process.JsonLog;
-import meridian.transport.process.Launch;
-import meridian.transport.process.Preload;
-import meridian.transport.process.Rush;
 
 /// Runs a gateway until it is killed, or until one of its banks cannot go on.
 public final class GatewayMain {

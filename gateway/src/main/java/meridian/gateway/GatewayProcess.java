@@ -2,7 +2,6 @@ package meridian.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import meridian.transport.process.Rush;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,14 +31,15 @@ import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Bank;
-import meridian.transport.http.HttpLimits;
-import meridian.transport.http.HttpServer;
-import meridian.transport.http.Token;
+import meridian.server.http.HttpLimits;
+import meridian.server.http.HttpServer;
+import meridian.server.http.Token;
+import meridian.server.metrics.Metrics;
+import meridian.server.process.Resources;
+import meridian.server.process.Rush;
+import meridian.server.process.SettingsFile;
 import meridian.transport.io.IoThreads;
-import meridian.transport.metrics.Metrics;
 import meridian.transport.process.KeyFile;
-import meridian.transport.process.Resources;
-import meridian.transport.process.SettingsFile;
 import meridian.transport.process.StartupException;
 
 /// A running gateway for one or more banks, with its HTTP server. Another program may host one in its own JVM.

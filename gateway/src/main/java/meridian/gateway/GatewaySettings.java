@@ -9,8 +9,8 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
-import meridian.transport.http.HttpSettings;
-import meridian.transport.process.SettingsFile;
+import meridian.server.http.HttpSettings;
+import meridian.server.process.SettingsFile;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -6,12 +6,12 @@ import java.util.function.BiFunction;
 import meridian.node.hashing.VectorHashing;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Role;
+import meridian.server.process.JsonLog;
+import meridian.server.process.Launch;
+import meridian.server.process.Preload;
+import meridian.server.process.Rush;
+import meridian.server.process.SettingsFile;
 import meridian.transport.process.Fatal;
-import meridian.transport.process.JsonLog;
-import meridian.transport.process.Launch;
-import meridian.transport.process.Preload;
-import meridian.transport.process.Rush;
-import meridian.transport.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
 
 /// Runs a node of any role until it is killed, or until it must stop.

@@ -7,8 +7,8 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
-import meridian.transport.http.HttpSettings;
-import meridian.transport.process.SettingsFile;
+import meridian.server.http.HttpSettings;
+import meridian.server.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

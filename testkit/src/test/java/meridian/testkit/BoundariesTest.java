@@ -42,11 +42,12 @@ class BoundariesTest {
     @CsvSource(delimiter = '|', textBlock = """
         protocol  | protocol
         transport | protocol
+        server    | protocol transport
         replica   | protocol
-        node      | protocol transport replica
+        node      | protocol transport server replica
         client    | protocol transport
-        gateway   | protocol transport client
-        cli       | protocol transport replica node client gateway
+        gateway   | protocol transport server client
+        cli       | protocol transport server replica node client gateway
         """)
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
         String[] packages = Arrays.stream((module + " " + allowed).split(" ", -1))
@@ -58,6 +59,17 @@ class BoundariesTest {
                 .should()
                 .dependOnClassesThat(
                         resideInAnyPackage("meridian..").and(DescribedPredicate.not(resideInAnyPackage(packages))))
+                .check(CODE);
+    }
+
+    @Test
+    void theSdkBringsNoHttpServerOrMetricsLibrary() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("meridian.protocol..", "meridian.transport..", "meridian.client..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("meridian.server..", "io.netty.handler.codec.http..", "io.micrometer..")
                 .check(CODE);
     }
 

@@ -10,7 +10,7 @@ import meridian.gateway.access.Grant;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.wire.MalformedException;
-import meridian.transport.http.Token;
+import meridian.server.http.Token;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import tools.jackson.databind.JsonNode;

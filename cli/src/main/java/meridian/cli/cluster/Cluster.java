@@ -176,7 +176,7 @@ public record Cluster(Path dir, ClusterFile file) {
         return folderOf(process).resolve("listening");
     }
 
-    /// See [meridian.transport.process.Rush].
+    /// See [meridian.server.process.Rush].
     Path rushFolder() {
         return dir.resolve("opening");
     }

@@ -53,7 +53,7 @@ final class Priority {
         return processes.stream().filter(process -> process.kind() == kind).count();
     }
 
-    /// Whether the process sets its own niceness while it starts: see [meridian.transport.process.Rush].
+    /// Whether the process sets its own niceness while it starts: see [meridian.server.process.Rush].
     static boolean joinsTheRush(Cluster cluster, Entry process) {
         List<Entry> neighbours = cluster.processesOn(process.host());
         Machine machine = Machine.current();

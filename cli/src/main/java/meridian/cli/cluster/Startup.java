@@ -14,7 +14,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.transport.process.Openings;
+import meridian.server.process.Openings;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
 public final class Startup {

@@ -23,7 +23,7 @@ import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.replica.membership.MembershipState;
-import meridian.transport.process.SettingsFile;
+import meridian.server.process.SettingsFile;
 
 /// The ledger's membership as the nodes in this folder have executed it. A bank believes its own nodes.
 public final class OwnNodes implements AutoCloseable {

@@ -15,9 +15,9 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
+import meridian.server.process.SettingsFile;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
-import meridian.transport.process.SettingsFile;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One bank's writer and spares, as a cluster's folder describes them. Settings are edited as JSON, which keeps their

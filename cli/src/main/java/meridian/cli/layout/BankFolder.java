@@ -31,7 +31,7 @@ import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.replica.ledger.OpeningBalances;
-import meridian.transport.http.HttpSettings;
+import meridian.server.http.HttpSettings;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,7 @@ import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
-import meridian.transport.http.HttpSettings;
+import meridian.server.http.HttpSettings;
 import meridian.transport.process.SecretFiles;
 
 /// Writes a new cluster's folder, by holding the genesis ceremony for all the banks in one place.

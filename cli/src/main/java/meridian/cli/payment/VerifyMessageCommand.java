@@ -21,7 +21,7 @@ import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verified;
 import meridian.protocol.roster.Roster;
-import meridian.transport.process.SettingsFile;
+import meridian.server.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -33,9 +33,9 @@ import meridian.client.ClientSettings;
 import meridian.gateway.GatewayProcess;
 import meridian.node.NodeProcess;
 import meridian.node.NodeSettings;
+import meridian.server.process.JsonLog;
+import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
-import meridian.transport.process.JsonLog;
-import meridian.transport.process.Preload;
 
 /// A throwaway ledger inside one JVM, on loopback, that does what real processes do just after they start: take load,
 /// lose the leader, replay a log and answer commands. The JVM lists the classes that it needed.

@@ -1,11 +1,11 @@
 package meridian.client.host;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
 import meridian.transport.network.NetworkThreads;

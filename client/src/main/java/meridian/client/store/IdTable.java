@@ -62,7 +62,7 @@ final class IdTable implements AutoCloseable {
         this.stored = stored;
         preloaded = new Preloaded(stored);
         this.resources = resources;
- this.storing = resources.storing();
+        this.storing = resources.storing();
         this.summary = summary;
         sealed = summary;
         salt = summary.salt();

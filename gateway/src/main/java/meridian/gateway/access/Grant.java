@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import meridian.protocol.json.Json;
-import meridian.transport.process.SettingsFile;
+import meridian.server.process.SettingsFile;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

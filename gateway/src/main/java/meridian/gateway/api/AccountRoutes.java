@@ -6,7 +6,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.BalanceProof;
-import meridian.transport.http.Response;
+import meridian.server.http.Response;
 import tools.jackson.core.JsonGenerator;
 
 /// Proven balances of the bank's own accounts.

@@ -10,14 +10,14 @@ import java.util.concurrent.CompletionStage;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.Invalid;
-import meridian.transport.http.Audit;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Request;
-import meridian.transport.http.Response;
-import meridian.transport.http.Routes;
-import meridian.transport.http.Routes.Handler;
-import meridian.transport.http.Token;
-import meridian.transport.metrics.Metrics;
+import meridian.server.http.Audit;
+import meridian.server.http.HttpError;
+import meridian.server.http.Request;
+import meridian.server.http.Response;
+import meridian.server.http.Routes;
+import meridian.server.http.Routes.Handler;
+import meridian.server.http.Token;
+import meridian.server.metrics.Metrics;
 import org.jspecify.annotations.Nullable;
 
 /// Every route of the gateway, and the check of the token and its scopes that comes before each.

@@ -11,8 +11,8 @@ import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Spelling;
-import meridian.transport.http.Request;
-import meridian.transport.http.Response;
+import meridian.server.http.Request;
+import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

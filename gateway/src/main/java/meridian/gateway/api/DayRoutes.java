@@ -21,8 +21,8 @@ import meridian.gateway.iso.Camt053;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.Spelling;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Response;
+import meridian.server.http.HttpError;
+import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

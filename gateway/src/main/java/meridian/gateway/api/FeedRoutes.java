@@ -10,7 +10,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Spelling;
-import meridian.transport.http.Response;
+import meridian.server.http.Response;
 import tools.jackson.core.JsonGenerator;
 
 /// The bank's debits and credits, and a receipt for each, also where another bank paid.

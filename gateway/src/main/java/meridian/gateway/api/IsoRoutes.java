@@ -22,8 +22,8 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
 import meridian.protocol.json.Json;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Response;
+import meridian.server.http.HttpError;
+import meridian.server.http.Response;
 
 /// pacs.008 in and pacs.002 out.
 final class IsoRoutes {

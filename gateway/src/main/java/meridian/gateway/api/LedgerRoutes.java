@@ -5,7 +5,7 @@ import java.util.concurrent.CompletionStage;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
-import meridian.transport.http.Response;
+import meridian.server.http.Response;
 
 /// Accounts, funding, holds and the business day: every kind of operation, and the ledger's certified totals.
 final class LedgerRoutes {

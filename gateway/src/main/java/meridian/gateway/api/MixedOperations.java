@@ -15,8 +15,8 @@ import meridian.gateway.json.Orders.Order;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Operation;
-import meridian.transport.http.Audit;
-import meridian.transport.http.Response;
+import meridian.server.http.Audit;
+import meridian.server.http.Response;
 
 /// Serves one request that may mix kinds of operation. It checks each against the token's scopes, and logs those of
 /// the treasury with their terms and outcomes.

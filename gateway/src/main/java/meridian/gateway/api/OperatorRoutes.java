@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.GatewayStatus;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Response;
-import meridian.transport.http.Routes.Handler;
-import meridian.transport.metrics.Metrics;
+import meridian.server.http.HttpError;
+import meridian.server.http.Response;
+import meridian.server.http.Routes.Handler;
+import meridian.server.metrics.Metrics;
 
 /// For whoever runs the gateway: health, metrics and status.
 final class OperatorRoutes {

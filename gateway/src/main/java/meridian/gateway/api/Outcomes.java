@@ -16,7 +16,7 @@ import meridian.gateway.json.Orders;
 import meridian.gateway.json.Orders.Order;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.proof.Receipt;
-import meridian.transport.http.Response;
+import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 

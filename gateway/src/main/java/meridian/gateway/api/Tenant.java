@@ -16,7 +16,7 @@ import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.SaltKeys;
-import meridian.transport.metrics.Metrics;
+import meridian.server.metrics.Metrics;
 
 /// One bank that this process serves, with its metrics.
 public final class Tenant {

@@ -12,7 +12,7 @@ import meridian.gateway.json.OutcomeJson;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
-import meridian.transport.http.Response;
+import meridian.server.http.Response;
 
 /// Paying, and asking what became of an id.
 final class TransferRoutes {

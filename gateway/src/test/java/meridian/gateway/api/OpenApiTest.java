@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
-import meridian.transport.http.Response;
-import meridian.transport.metrics.Metrics;
+import meridian.server.http.Response;
+import meridian.server.metrics.Metrics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

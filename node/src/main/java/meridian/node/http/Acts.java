@@ -5,9 +5,9 @@ import meridian.protocol.json.Json;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Writer;
 import meridian.replica.membership.Membership;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Request;
-import meridian.transport.http.Response;
+import meridian.server.http.HttpError;
+import meridian.server.http.Request;
+import meridian.server.http.Response;
 
 /// The routes through which a bank's operator reads the membership and offers acts.
 final class Acts {

@@ -4,9 +4,9 @@ import java.util.function.Supplier;
 import meridian.protocol.evidence.MisbehaviourFile;
 import meridian.protocol.json.Json;
 import meridian.replica.audit.AuditReport;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Request;
-import meridian.transport.http.Response;
+import meridian.server.http.HttpError;
+import meridian.server.http.Request;
+import meridian.server.http.Response;
 
 /// The proofs of cheating that this node holds, as the files that `meridian verify` checks.
 record Evidence(Supplier<AuditReport> report) {

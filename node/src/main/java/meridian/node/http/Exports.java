@@ -16,9 +16,9 @@ import meridian.replica.ledger.Snapshot;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.StoredBlock;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Request;
-import meridian.transport.http.Response;
+import meridian.server.http.HttpError;
+import meridian.server.http.Request;
+import meridian.server.http.Response;
 
 /// A node's own state and blocks as CSV, while it carries on. Only what is certified is exported. These methods block.
 final class Exports {

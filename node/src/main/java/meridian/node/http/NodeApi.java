@@ -7,10 +7,10 @@ import meridian.node.monitor.Observation;
 import meridian.node.monitor.Stall;
 import meridian.protocol.json.Json;
 import meridian.replica.Replica;
-import meridian.transport.http.HttpError;
-import meridian.transport.http.Response;
-import meridian.transport.http.Routes;
-import meridian.transport.http.Routes.Handler;
+import meridian.server.http.HttpError;
+import meridian.server.http.Response;
+import meridian.server.http.Routes;
+import meridian.server.http.Routes.Handler;
 
 /// Every route of a node, with who may call it.
 public final class NodeApi {

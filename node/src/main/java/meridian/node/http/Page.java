@@ -1,8 +1,8 @@
 package meridian.node.http;
 
-import meridian.transport.http.Response;
-import meridian.transport.http.Routes;
-import meridian.transport.http.Routes.Handler;
+import meridian.server.http.Response;
+import meridian.server.http.Routes;
+import meridian.server.http.Routes.Handler;
 
 /// The web page's files. They hold no data, so they need no token; the page asks for one if the node does.
 final class Page {

@@ -13,8 +13,8 @@ import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import meridian.replica.membership.Crowding;
 import meridian.replica.seat.OrderingReport;
-import meridian.transport.http.Response;
-import meridian.transport.metrics.Metrics;
+import meridian.server.http.Response;
+import meridian.server.metrics.Metrics;
 import meridian.transport.network.TlsNetwork;
 
 /// A node's Prometheus metrics. One scrape reads them all from one [Observation]. What a node's role does not measure

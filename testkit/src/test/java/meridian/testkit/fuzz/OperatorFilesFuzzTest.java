@@ -14,7 +14,7 @@ import meridian.cli.layout.Opening;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.ledger.OpeningBalances;
-import meridian.transport.http.Token;
+import meridian.server.http.Token;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;

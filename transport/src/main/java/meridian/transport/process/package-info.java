@@ -1,3 +1,3 @@
-/// What the node and gateway processes have in common: settings and key files, the lock on the data folder, logs,
-/// and how they stop.
+/// What a server and a program that embeds the SDK both need: key files, durable files, the lock on the data folder,
+/// and how to refuse to start or to go on.
 package meridian.transport.process;

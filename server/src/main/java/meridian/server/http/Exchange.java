@@ -1,0 +1,119 @@
+package meridian.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import meridian.server.http.Routes.Handler;
+import org.jspecify.annotations.Nullable;
+
+/// An admitted request, and all that its party is charged for it until the answer has left.
+final class Exchange {
+    /// About what the objects of a small request take.
+    static final int OVERHEAD_BYTES = 1024;
+
+    /// Reading this much JSON takes about a millisecond.
+    private static final int LARGE_BODY_BYTES = 256 << 10;
+
+    private static final byte[] EMPTY = {};
+
+    private final Request request;
+    private final Handler handler;
+    private final Party party;
+    private final int maxBodyBytes;
+    private byte[] body = EMPTY;
+    private int bodyBytes;
+    private long charged;
+    private volatile @Nullable Semaphore turn;
+
+    Exchange(Request request, Handler handler, Party party, int maxBodyBytes) {
+        this.request = request;
+        this.handler = handler;
+        this.party = party;
+        this.maxBodyBytes = maxBodyBytes;
+    }
+
+    void chargeOverhead() {
+        charge(OVERHEAD_BYTES);
+    }
+
+    /// Charges for a body of this length before it comes, which spares copies and refuses early.
+    void makeRoom(long length) {
+        if (length <= body.length) return;
+        if (length > maxBodyBytes) {
+            throw new HttpError(413, "request_too_large", "a body may have at most " + maxBodyBytes + " bytes");
+        }
+        int capacity = Math.clamp(2L * body.length, (int) length, maxBodyBytes);
+        charge(capacity - body.length);
+        body = Arrays.copyOf(body, capacity);
+    }
+
+    void append(ByteBuf chunk) {
+        int added = chunk.readableBytes();
+        if (added == 0) return;
+        makeRoom((long) bodyBytes + added);
+        chunk.readBytes(body, bodyBytes, added);
+        bodyBytes += added;
+    }
+
+    private void charge(int bytes) {
+        long amount = (long) bytes * request.weight();
+        if (!party.bytes().tryTake(amount)) throw overloaded("requests and unread answers fill its share of memory");
+        charged += amount;
+    }
+
+    boolean isCostly() {
+        return handler instanceof Routes.Costly;
+    }
+
+    /// Hands the whole request to its handler.
+    CompletionStage<Response> start(Channel channel, Duration patience) {
+        request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
+        body = EMPTY;
+        if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
+        if (isCostly()) {
+            return CompletableFuture.runAsync(() -> awaitTurn(channel, patience), Thread::startVirtualThread)
+                    .thenCompose(_ -> handler.handle(request));
+        }
+        if (bodyBytes < LARGE_BODY_BYTES) return Handler.start(handler, request);
+        request.setThread(party.workers());
+        return CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, party.workers());
+    }
+
+    private void awaitTurn(Channel channel, Duration patience) {
+        Semaphore turns = party.turnsAt(request.route());
+        try {
+            if (turns.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+                turn = turns;
+                party.costlyCalls().take(1, System.nanoTime());
+                TimeUnit.NANOSECONDS.sleep(party.costlyCalls().nanosUntilTokens(System.nanoTime()));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        if (turn == null || !channel.isActive()) throw overloaded("other calls of this kind are still under way");
+    }
+
+    /// Charges for the answer, where that is larger than what was set aside.
+    void answered(Response response) {
+        if (response.body() instanceof Response.Bytes(byte[] content) && content.length > charged) {
+            party.bytes().take(content.length - charged);
+            charged = content.length;
+        }
+    }
+
+    /// Call it once, when the answer has left or never will.
+    void release() {
+        party.bytes().giveBack(charged);
+        Semaphore held = turn;
+        if (held != null) held.release();
+    }
+
+    static HttpError overloaded(String cause) {
+        return new HttpError(429, "overloaded", "this caller's " + cause + "; this request did nothing");
+    }
+}

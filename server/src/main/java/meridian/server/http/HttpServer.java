@@ -1,0 +1,68 @@
+package meridian.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.util.concurrent.Executor;
+import meridian.transport.io.Addresses;
+import meridian.transport.io.IoThreads;
+import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
+
+/// A listening HTTP server. Off loopback it starts only with TLS.
+public final class HttpServer implements AutoCloseable {
+    private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+    private final Routes routes;
+    private final HttpLimits limits;
+    private final Shares shares;
+    private final Lobby lobby;
+    private final @Nullable SslContext ssl;
+
+    /// Anyone can ask for a handshake, so their arithmetic stays off the threads that serve payments.
+    private final Executor handshakes;
+
+    private final Channel listener;
+
+    /// Starts to listen.
+    ///
+    /// @throws StartupException if it cannot listen, or may not
+    public HttpServer(IoThreads threads, HttpSettings settings, HttpLimits limits, Routes routes) {
+        this(threads, settings, limits, routes, Shares.openFileLimit());
+    }
+
+    HttpServer(IoThreads threads, HttpSettings settings, HttpLimits limits, Routes routes, long openFiles) {
+        ServerIdentity identity = settings.identity();
+        this.ssl = identity == null ? null : identity.context();
+        this.routes = routes;
+        this.limits = limits;
+        this.shares = new Shares(limits, routes.parties(), openFiles);
+        this.lobby = new Lobby(shares);
+        this.handshakes = Shares.threads("http-handshakes", shares.lobbySeats());
+        this.listener = threads.listen(Addresses.resolve(settings.listen()), this::accept);
+        // Linux then holds a new connection for up to a second until it speaks, so a caller that is slow to begin
+        // does not use up its time in the lobby.
+        listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
+        listener.pipeline().addFirst(lobby);
+    }
+
+    private void accept(Channel channel) {
+        connections.add(channel);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        if (ssl != null) channel.pipeline().addLast(ssl.newHandler(channel.alloc(), handshakes));
+        var decoder = new PausingDecoder();
+        channel.pipeline()
+                .addLast(new HttpResponseEncoder(), decoder)
+                .addLast(new RequestReader(routes, limits, shares, lobby, channel, decoder));
+    }
+
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        connections.close().awaitUninterruptibly();
+    }
+}

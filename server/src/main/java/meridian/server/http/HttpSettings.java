@@ -1,0 +1,51 @@
+package meridian.server.http;
+
+import java.nio.file.Path;
+import meridian.protocol.json.Json;
+import meridian.protocol.roster.Address;
+import meridian.server.process.SettingsFile;
+import meridian.transport.io.Addresses;
+import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The `http` object of a settings file.
+public record HttpSettings(Address listen, @Nullable Tls tls) {
+    /// PEM files: the certificate chain, and its PKCS#8 private key, which only its owner may read.
+    public record Tls(Path certificate, Path key) {}
+
+    public boolean isLoopback() {
+        return Addresses.resolve(listen).getAddress().isLoopbackAddress();
+    }
+
+    /// For a process to call before it does anything that it cannot take back.
+    ///
+    /// @throws StartupException if a server could not work with these settings
+    public void check() {
+        var _ = identity();
+    }
+
+    @Nullable
+    ServerIdentity identity() {
+        if (tls != null) return new ServerIdentity(tls);
+        if (isLoopback()) return null;
+        throw new StartupException("tls_required", listen.host() + " is not loopback, so it needs TLS");
+    }
+
+    public static HttpSettings fromJson(JsonNode json, SettingsFile file) {
+        Json.allowOnly(json, "listen", "tls_certificate", "tls_key");
+        boolean hasTls = json.has("tls_certificate") || json.has("tls_key");
+        return new HttpSettings(
+                Json.parsed(json, "listen", Address::parse),
+                hasTls ? new Tls(file.path(json, "tls_certificate"), file.path(json, "tls_key")) : null);
+    }
+
+    public ObjectNode toJson() {
+        ObjectNode json = Json.object().put("listen", listen.toString());
+        if (tls != null) {
+            json.put("tls_certificate", tls.certificate.toString()).put("tls_key", tls.key.toString());
+        }
+        return json;
+    }
+}

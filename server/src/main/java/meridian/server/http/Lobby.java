@@ -1,0 +1,64 @@
+package meridian.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import meridian.transport.io.IoThreads;
+
+/// The connections that have not shown a token. Half of the seats are kept by whoever came first, so a flood cannot
+/// drive out a connection that was opened before it. In the other half the oldest makes room, so idle sockets cannot
+/// keep a newcomer out. It is closed only a moment later, in case its request has come and is not yet read.
+///
+/// It stands on the listening channel, where it also counts every open socket. Any thread may call it.
+final class Lobby extends ChannelInboundHandlerAdapter {
+    private static final int LAST_CHANCE_MILLIS = 50;
+
+    private final int seatsOfAKind;
+    private final int maxOpen;
+    private final Set<Channel> kept = new HashSet<>();
+    private final SequencedSet<Channel> passing = new LinkedHashSet<>();
+    private final Set<Channel> leaving = new HashSet<>();
+    private int open;
+
+    Lobby(Shares shares) {
+        seatsOfAKind = Math.max(1, shares.lobbySeats() / 2);
+        maxOpen = shares.allConnections();
+    }
+
+    /// Sockets are closed on other threads, which may lag. Accepting waits for them, or the files would run out.
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        count(context.channel(), 1);
+        var _ = ((Channel) accepted).closeFuture().addListener(_ -> count(context.channel(), -1));
+        context.fireChannelRead(accepted);
+    }
+
+    private synchronized void count(Channel listener, int change) {
+        open += change;
+        if (listener.isOpen()) listener.config().setAutoRead(open <= maxOpen);
+    }
+
+    synchronized void enter(Channel channel) {
+        (kept.size() < seatsOfAKind ? kept : passing).add(channel);
+        if (passing.size() <= seatsOfAKind) return;
+        Channel oldest = passing.removeFirst();
+        leaving.add(oldest);
+        var _ = oldest.eventLoop().schedule(() -> turnOut(oldest), LAST_CHANCE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void turnOut(Channel channel) {
+        synchronized (this) {
+            if (!leaving.remove(channel)) return;
+        }
+        IoThreads.hangUp(channel);
+    }
+
+    synchronized void leave(Channel channel) {
+        if (!kept.remove(channel) && !passing.remove(channel)) leaving.remove(channel);
+    }
+}

@@ -1,0 +1,56 @@
+package meridian.server.http;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import meridian.protocol.flow.TokenBucket;
+
+/// Whoever is charged for a request, with its share of the server.
+final class Party {
+    static final int COSTLY_AT_ONCE = 8;
+
+    private final Quota bytes;
+    private final Quota connections;
+    private final TokenBucket uploads;
+    private final TokenBucket costlyCalls;
+    private final Executor workers;
+    private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
+
+    Party(Quota bytes, Quota connections, long bytesPerSecond, long costlyPerSecond, Executor workers) {
+        this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
+        this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
+        this.bytes = bytes;
+        this.connections = connections;
+        this.workers = workers;
+    }
+
+    /// Requests and their answers, from the first byte that arrives to the last that leaves.
+    Quota bytes() {
+        return bytes;
+    }
+
+    Quota connections() {
+        return connections;
+    }
+
+    /// Paces its bodies, since all parties pay for the garbage that they make.
+    TokenBucket uploads() {
+        return uploads;
+    }
+
+    TokenBucket costlyCalls() {
+        return costlyCalls;
+    }
+
+    /// For large bodies, which would hold up all the other connections of a socket thread.
+    Executor workers() {
+        return workers;
+    }
+
+    /// Bounds the party's [costly][Routes.Handler#costly] calls of one route.
+    Semaphore turnsAt(String route) {
+        return turns.computeIfAbsent(route, _ -> new Semaphore(COSTLY_AT_ONCE, true));
+    }
+}

@@ -1,0 +1,186 @@
+package meridian.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// A request as a handler sees it. It may be kept and read from any thread.
+public final class Request {
+    private static final String BEARER = "Bearer ";
+    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
+    private static final Pattern COMPRESSED = Pattern.compile("(?i)gzip|deflate|compress|br|zstd");
+    private static final byte[] NO_BODY = {};
+
+    private final HttpRequest head;
+    private Executor thread;
+    private String route = "";
+    private int weight = 1;
+    private final @Nullable Token token;
+    private final String path;
+    private final Map<String, List<String>> query;
+    private Map<String, String> pathParameters = Map.of();
+    private byte[] body = NO_BODY;
+
+    Request(HttpRequest head, Executor thread) {
+        this.thread = thread;
+        this.head = head;
+        this.token = tokenIn(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        try {
+            var uri = new QueryStringDecoder(withoutOrigin(head.uri()));
+            path = uri.path();
+            query = uri.parameters();
+        } catch (IllegalArgumentException e) {
+            throw malformed("the URL has a broken percent escape");
+        }
+    }
+
+    /// Refuses a head that two readers, such as a proxy and this server, could take differently.
+    static void checkFraming(HttpRequest head) {
+        HttpHeaders headers = head.headers();
+        int hosts = headers.getAll(HttpHeaderNames.HOST).size();
+        if (hosts > 1 || (hosts == 0 && !head.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
+            throw malformed("a request must have one Host header");
+        }
+        if (headers.getAll(HttpHeaderNames.AUTHORIZATION).size() > 1) throw malformed("there are two tokens");
+        if (head.uri().indexOf('#') >= 0) throw malformed("the URL has a fragment");
+        for (String coding : headers.getAll(HttpHeaderNames.TRANSFER_ENCODING)) {
+            if (!coding.equalsIgnoreCase("chunked")) throw malformed("the only transfer coding is chunked");
+        }
+        String coding = headers.get(HttpHeaderNames.CONTENT_ENCODING);
+        if (coding != null && COMPRESSED.matcher(coding).find()) {
+            throw new HttpError(415, "unsupported_encoding", "send the body without compression");
+        }
+    }
+
+    private static String withoutOrigin(String target) {
+        return target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("/");
+    }
+
+    private static @Nullable Token tokenIn(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) return null;
+        return Token.of(authorization.substring(BEARER.length()).strip());
+    }
+
+    /// Where to build the response. For a small request that is the connection's thread, which the response has to
+    /// pass through anyway. For a large one it is a thread of the caller's party.
+    public Executor thread() {
+        return thread;
+    }
+
+    public String method() {
+        return head.method().name();
+    }
+
+    public String path() {
+        return path;
+    }
+
+    /// What stood in the place of `{name}` in the route's pattern.
+    public String pathParameter(String name) {
+        String value = pathParameters.get(name);
+        if (value == null) throw new IllegalArgumentException("the route has no {" + name + "}");
+        return value;
+    }
+
+    public @Nullable String header(String name) {
+        return head.headers().get(name);
+    }
+
+    @Nullable
+    Token token() {
+        return token;
+    }
+
+    /// Empty while a [Routes.Guard] is looking at the request.
+    public byte[] body() {
+        return body;
+    }
+
+    public @Nullable String query(String name) {
+        List<String> values = query.get(name);
+        if (values == null) return null;
+        if (values.size() > 1) throw badParameter(name + " is given more than once");
+        return values.getFirst();
+    }
+
+    /// A whole number from 0 to `max`, or `absent`.
+    public long queryNumber(String name, long absent, long max) {
+        String text = query(name);
+        if (text == null) return absent;
+        String expected = name + " must be a whole number from 0 to " + max;
+        try {
+            long value = Long.parseLong(text);
+            if (value < 0 || value > max) throw badParameter(expected);
+            return value;
+        } catch (NumberFormatException e) {
+            throw badParameter(expected);
+        }
+    }
+
+    /// `true` or `false`, and false when absent.
+    public boolean queryFlag(String name) {
+        String text = query(name);
+        if (text == null || text.equals("false")) return false;
+        if (text.equals("true")) return true;
+        throw badParameter(name + " must be true or false");
+    }
+
+    /// Refuses any other query parameter, and a repeated one, so that none is silently ignored.
+    public void allowOnly(Set<String> names) {
+        for (String name : query.keySet()) {
+            if (!names.contains(name)) throw badParameter("this call has no parameter " + name);
+            var _ = query(name);
+        }
+    }
+
+    /// Refuses a body that says anything, for a call that would not read it.
+    public void requireNoBody() {
+        if (body.length == 0 || (body.length < 16 && new String(body, UTF_8).matches("\\s*(\\{\\s*}|null)?\\s*")))
+            return;
+        throw new HttpError(400, "unexpected_body", "this call takes no body; its parameters go in the URL");
+    }
+
+    /// For a [Routes.Guard] to say that the answer may take about so many times the memory of the request.
+    public void weigh(int factor) {
+        weight = factor;
+    }
+
+    int weight() {
+        return weight;
+    }
+
+    String route() {
+        return route;
+    }
+
+    void setThread(Executor other) {
+        thread = other;
+    }
+
+    void setRoute(String pattern, Map<String, String> values) {
+        route = pattern;
+        pathParameters = values;
+    }
+
+    void setBody(byte[] content) {
+        body = content;
+    }
+
+    private static HttpError malformed(String message) {
+        return new HttpError(400, "malformed_request", message);
+    }
+
+    private static HttpError badParameter(String message) {
+        return new HttpError(400, "bad_parameter", message);
+    }
+}

@@ -1,0 +1,244 @@
+package meridian.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import meridian.protocol.flow.TokenBucket;
+import meridian.server.http.ResponseWriter.Manner;
+import meridian.transport.io.IoThreads;
+import org.jspecify.annotations.Nullable;
+
+/// Takes one connection's requests within its party's share, and starts their handlers in order of arrival. Confined
+/// to the connection's thread.
+///
+/// A request that is charged to no token, because it has none or is refused, is answered before the next is read, and
+/// such requests are paced. A refused one is answered at once and the rest of its body is read and discarded. Closing
+/// instead would reset the connection under a caller that is still sending, which would then never see the reason.
+final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+    private static final System.Logger LOG = System.getLogger(RequestReader.class.getName());
+    private static final int MAX_PIPELINED = 128;
+    private static final int UNCHARGED_PER_SECOND = 50;
+
+    private final Routes routes;
+    private final HttpLimits limits;
+    private final Shares shares;
+    private final Lobby lobby;
+    private final Channel channel;
+    private final PausingDecoder decoder;
+    private final ResponseWriter responses;
+    private final ReadDeadline deadline;
+    private final TokenBucket uncharged =
+            new TokenBucket(UNCHARGED_PER_SECOND, Duration.ofSeconds(1), System.nanoTime());
+
+    /// Whose connection it is: the first party that showed a token on it.
+    private @Nullable Party owner;
+
+    /// Who is charged for the latest request.
+    private Party party;
+
+    private @Nullable Exchange current;
+    private Manner manner = Manner.LAST;
+    private boolean holdsBackTheNext;
+    private int timedPauses;
+    private boolean isInBody;
+    private boolean isLast;
+
+    RequestReader(
+            Routes routes, HttpLimits limits, Shares shares, Lobby lobby, Channel channel, PausingDecoder decoder) {
+        this.routes = routes;
+        this.limits = limits;
+        this.shares = shares;
+        this.lobby = lobby;
+        this.party = shares.of(null);
+        this.channel = channel;
+        this.decoder = decoder;
+        this.responses = new ResponseWriter(channel, limits.idle(), decoder::hasDiscarded, this::answerLeft);
+        this.deadline = new ReadDeadline(limits, System.nanoTime());
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        lobby.enter(channel);
+        long period = limits.patience().toNanos() / 4;
+        Future<?> watch =
+                channel.eventLoop().scheduleWithFixedDelay(this::checkTime, period, period, TimeUnit.NANOSECONDS);
+        var _ = channel.closeFuture().addListener(_ -> {
+            watch.cancel(false);
+            decoder.discardTheRest();
+            isLast = true;
+            dropCurrent();
+            if (owner == null) lobby.leave(channel);
+            else owner.connections().giveBack(1);
+        });
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (isLast) return;
+        if (part instanceof HttpContent content) paceUpload(content.content().readableBytes());
+        try {
+            if (part.decoderResult().isFailure()) {
+                manner = Manner.LAST;
+                throw new HttpError(400, "malformed_request", "this is not HTTP, or its headers are too long");
+            }
+            if (part instanceof HttpRequest head) begin(head);
+            if (current != null && part instanceof HttpContent content) {
+                deadline.bodyGrew(content.content().readableBytes(), System.nanoTime());
+                current.append(content.content());
+            }
+            if (current != null && part instanceof LastHttpContent) dispatch(current);
+        } catch (HttpError refusal) {
+            refuse(refusal);
+        }
+        if (part instanceof LastHttpContent) endRequest();
+    }
+
+    private void begin(HttpRequest head) {
+        isInBody = true;
+        deadline.requestBegan(System.nanoTime());
+        Manner asked = Manner.of(head);
+        boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        manner = asked.last();
+        Request.checkFraming(head);
+        // A caller that waits for "100 Continue" and is refused may or may not send its body.
+        if (!awaitsContinue) manner = asked;
+        var request = new Request(head, channel.eventLoop());
+        party = shares.of(routes.partyOf(request));
+        boolean isKnown = shares.isKnown(party);
+        if (isKnown && owner == null) takeConnection();
+        Routes.Handler handler = routes.admit(request);
+        current = new Exchange(request, handler, party, limits.bodyBytes());
+        current.makeRoom(HttpUtil.getContentLength(head, 0L));
+        if (isKnown) current.chargeOverhead();
+        else countUncharged();
+        holdsBackTheNext |= current.isCostly();
+        manner = asked;
+        if (awaitsContinue) responses.sendContinue();
+    }
+
+    private void takeConnection() {
+        if (!party.connections().tryTake(1)) {
+            manner = manner.last();
+            throw Exchange.overloaded("connections fill its share");
+        }
+        owner = party;
+        lobby.leave(channel);
+    }
+
+    private void dispatch(Exchange exchange) {
+        CompletionStage<Response> answer = exchange.start(channel, limits.patience());
+        current = null;
+        responses.enqueue(answer, exchange, manner);
+    }
+
+    private void refuse(HttpError refusal) {
+        dropCurrent();
+        countUncharged();
+        if (!manner.keepAlive()) readNoMore();
+        responses.refuse(refusal, manner);
+    }
+
+    private void dropCurrent() {
+        if (current != null) current.release();
+        current = null;
+    }
+
+    private void countUncharged() {
+        holdsBackTheNext = true;
+        uncharged.take(1, System.nanoTime());
+    }
+
+    private void endRequest() {
+        isInBody = false;
+        deadline.requestEnded(System.nanoTime());
+        if (!manner.keepAlive()) readNoMore();
+        if (isLast) return;
+        if (holdsBackTheNext) pauseFor(uncharged.nanosUntilTokens(System.nanoTime()));
+        if (responses.outstanding() == 0) holdsBackTheNext = false;
+        if (mustWait()) decoder.pause();
+    }
+
+    /// Bytes that are discarded count too.
+    private void paceUpload(int bytes) {
+        if (bytes == 0) return;
+        long now = System.nanoTime();
+        party.uploads().take(bytes, now);
+        pauseFor(party.uploads().nanosUntilTokens(now));
+    }
+
+    private void pauseFor(long nanos) {
+        if (nanos == 0) return;
+        timedPauses++;
+        decoder.pause();
+        var _ = channel.eventLoop().schedule(this::endPause, nanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void readNoMore() {
+        isLast = true;
+        decoder.discardTheRest();
+    }
+
+    private boolean mustWait() {
+        if (timedPauses > 0) return true;
+        if (isInBody) return false;
+        return responses.outstanding() >= (holdsBackTheNext ? 1 : MAX_PIPELINED) || !channel.isWritable();
+    }
+
+    private void endPause() {
+        timedPauses--;
+        resumeIfFree();
+    }
+
+    private void answerLeft() {
+        deadline.restart(System.nanoTime());
+        if (decoder.isPaused()) IoThreads.execute(channel.eventLoop(), this::resumeIfFree);
+    }
+
+    private void resumeIfFree() {
+        if (!decoder.isPaused() || isLast || mustWait()) return;
+        if (!isInBody) holdsBackTheNext = false;
+        decoder.resume(channel.pipeline().context(decoder));
+    }
+
+    /// The caller's clock runs only while the server owes it nothing.
+    private void checkTime() {
+        long now = System.nanoTime();
+        if (responses.isStalled(now)) {
+            IoThreads.hangUp(channel);
+        } else if (responses.outstanding() == 0 && deadline.hasPassed(now)) {
+            manner = Manner.LAST;
+            if (current == null) IoThreads.hangUp(channel);
+            else refuse(new HttpError(408, "request_timeout", "the body came too slowly; this request did nothing"));
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        IoThreads.execute(channel.eventLoop(), this::resumeIfFree);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event == PausingDecoder.Event.BYTES) deadline.bytesCame(System.nanoTime());
+        if (event != PausingDecoder.Event.END) return;
+        dropCurrent();
+        readNoMore();
+        responses.closeWhenDone();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.log(Level.DEBUG, "HTTP connection failed", cause);
+        IoThreads.hangUp(channel);
+    }
+}

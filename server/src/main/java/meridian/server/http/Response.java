@@ -1,0 +1,87 @@
+package meridian.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// An answer to a request.
+public record Response(int status, String contentType, Map<String, String> headers, Body body) {
+    public static final String JSON = "application/json";
+    public static final String CSV = "text/csv; charset=utf-8";
+
+    private static final JsonMapper MAPPER = JsonMapper.shared();
+
+    /// What follows the headers.
+    public sealed interface Body permits Bytes, Stream {}
+
+    /// A body that is already in memory.
+    public record Bytes(byte[] content) implements Body {}
+
+    /// A body of any length. It is written on a thread of its own, which may block, and which `out` holds back to
+    /// the caller's pace. If it throws, the connection is cut before the last chunk, so that the caller cannot
+    /// take a part for the whole.
+    @FunctionalInterface
+    public non-sealed interface Stream extends Body {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    public static Response of(int status, String contentType, byte[] content) {
+        return new Response(status, contentType, Map.of(), new Bytes(content));
+    }
+
+    public static Response text(int status, String contentType, String content) {
+        return of(status, contentType, content.getBytes(UTF_8));
+    }
+
+    /// Runs `writer` now, on the calling thread.
+    public static Response json(int status, Consumer<JsonGenerator> writer) {
+        var content = new ByteArrayOutputStream(256);
+        writeJson(content, writer);
+        return of(status, JSON, content.toByteArray());
+    }
+
+    public static Response json(int status, JsonNode value) {
+        return of(status, JSON, MAPPER.writeValueAsBytes(value));
+    }
+
+    /// A file that is packaged beside `owner`.
+    public static Response resource(Class<?> owner, String name, String contentType) {
+        try (InputStream content = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
+            return of(200, contentType, content.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static Response stream(String contentType, Stream body) {
+        return new Response(200, contentType, Map.of(), body);
+    }
+
+    /// Runs `writer` later, as a [Stream].
+    public static Response jsonStream(Consumer<JsonGenerator> writer) {
+        return stream(JSON, out -> writeJson(out, writer));
+    }
+
+    public Response withHeader(String name, String value) {
+        var all = new HashMap<>(headers);
+        all.put(name, value);
+        return new Response(status, contentType, all, body);
+    }
+
+    private static void writeJson(OutputStream out, Consumer<JsonGenerator> writer) {
+        JsonGenerator json = MAPPER.createGenerator(out);
+        writer.accept(json);
+        json.close(); // Not on failure: closing would complete the open arrays and objects.
+    }
+}

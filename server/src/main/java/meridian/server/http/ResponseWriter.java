@@ -1,0 +1,237 @@
+package meridian.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import meridian.transport.io.IoThreads;
+import org.jspecify.annotations.Nullable;
+
+/// Sends one connection's responses in the order of its requests, whichever is ready first. Confined to the
+/// connection's thread. It goes on after the connection has closed, since every answer must let go of what it holds.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is all there is to do.
+final class ResponseWriter {
+    private static final System.Logger LOG = System.getLogger(ResponseWriter.class.getName());
+    private static final int LINGER_SECONDS = 2;
+
+    /// How a request wants to be answered.
+    ///
+    /// @param isOld whether it is of HTTP/1.0, which has no chunks
+    record Manner(boolean keepAlive, boolean headOnly, boolean isOld) {
+        static final Manner LAST = new Manner(false, false, false);
+
+        static Manner of(HttpRequest head) {
+            return new Manner(
+                    HttpUtil.isKeepAlive(head),
+                    head.method().equals(HttpMethod.HEAD),
+                    head.protocolVersion().equals(HttpVersion.HTTP_1_0));
+        }
+
+        Manner last() {
+            return new Manner(false, headOnly, isOld);
+        }
+    }
+
+    private static final class Slot {
+        final @Nullable Exchange exchange;
+        Manner manner;
+
+        @Nullable
+        Response response;
+
+        Slot(@Nullable Exchange exchange, Manner manner) {
+            this.exchange = exchange;
+            this.manner = manner;
+        }
+    }
+
+    private final Channel channel;
+    private final Duration idle;
+    private final BooleanSupplier callerIsStillSending;
+    private final Runnable onLeft;
+    private final ArrayDeque<Slot> unanswered = new ArrayDeque<>(2);
+    private int outstanding;
+    private int unsent;
+    private long progressNanos;
+    private boolean streaming;
+    private boolean owesContinue;
+    private boolean closesWhenDone;
+
+    /// `onLeft` is told of each answer that has left, or never will.
+    ResponseWriter(Channel channel, Duration idle, BooleanSupplier callerIsStillSending, Runnable onLeft) {
+        this.channel = channel;
+        this.idle = idle;
+        this.callerIsStillSending = callerIsStillSending;
+        this.onLeft = onLeft;
+    }
+
+    void enqueue(CompletionStage<Response> answer, @Nullable Exchange exchange, Manner manner) {
+        var slot = new Slot(exchange, manner);
+        owesContinue = false;
+        outstanding++;
+        unanswered.add(slot);
+        answer.whenComplete((response, failure) -> {
+            Response outcome = failure == null ? response : explain(failure);
+            if (channel.eventLoop().inEventLoop()) fill(slot, outcome);
+            else IoThreads.execute(channel.eventLoop(), () -> fill(slot, outcome));
+        });
+    }
+
+    void refuse(HttpError refusal, Manner manner) {
+        enqueue(CompletableFuture.failedFuture(refusal), null, manner);
+    }
+
+    /// Sends "100 Continue" once the earlier answers are out.
+    void sendContinue() {
+        owesContinue = true;
+        sendReady();
+    }
+
+    void closeWhenDone() {
+        closesWhenDone = true;
+        if (outstanding == 0) channel.close();
+    }
+
+    /// The requests whose answers have not wholly left.
+    int outstanding() {
+        return outstanding;
+    }
+
+    /// Whether the caller has left an answer unread for too long.
+    boolean isStalled(long now) {
+        return unsent > 0 && now - progressNanos > idle.toNanos();
+    }
+
+    private void fill(Slot slot, Response response) {
+        slot.response = response;
+        if (slot.exchange != null) slot.exchange.answered(response);
+        sendReady();
+    }
+
+    private void sendReady() {
+        for (Slot next = unanswered.peek(); next != null && !streaming; next = unanswered.peek()) {
+            Response response = next.response;
+            if (response == null) break;
+            unanswered.remove();
+            switch (response.body()) {
+                case Response.Bytes(byte[] content) -> sendWhole(next, response, content);
+                case Response.Stream body -> startStream(next, response, body);
+            }
+        }
+        if (owesContinue && unanswered.isEmpty() && !streaming) {
+            owesContinue = false;
+            channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+        channel.flush();
+    }
+
+    private void sendWhole(Slot slot, Response response, byte[] content) {
+        var message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                slot.manner.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content));
+        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+        sendLast(slot, withHeaders(message, response, slot.manner));
+    }
+
+    /// Without chunks, the end of the connection marks the end of the body.
+    private void startStream(Slot slot, Response response, Response.Stream body) {
+        streaming = true;
+        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
+        if (slot.manner.isOld) slot.manner = slot.manner.last();
+        else if (!slot.manner.headOnly) HttpUtil.setTransferEncodingChunked(head, true);
+        channel.write(withHeaders(head, response, slot.manner));
+        boolean isWanted = !slot.manner.headOnly && channel.isActive();
+        Thread.ofVirtual().name("http-stream").start(() -> runStream(slot, body, isWanted));
+    }
+
+    /// A body that nobody wants runs too, until its first write, so that it lets go of what it holds.
+    private void runStream(Slot slot, Response.Stream body, boolean isWanted) {
+        try {
+            var out = new ChunkedOutput(channel, idle, isWanted);
+            body.writeTo(out);
+            out.flush();
+        } catch (IOException | RuntimeException e) {
+            if (isWanted) cutShort(slot, e);
+        } finally {
+            IoThreads.execute(channel.eventLoop(), () -> {
+                sendLast(slot, LastHttpContent.EMPTY_LAST_CONTENT);
+                streaming = false;
+                sendReady();
+            });
+        }
+    }
+
+    /// Only a reset tells a caller of HTTP/1.0 that it has not got the whole. The pipeline's first context closes the
+    /// socket itself, where TLS would first wait to say goodbye.
+    private void cutShort(Slot slot, Exception cause) {
+        LOG.log(channel.isActive() ? Level.WARNING : Level.DEBUG, "a response was cut short", cause);
+        IoThreads.execute(channel.eventLoop(), () -> {
+            if (!channel.isActive()) return;
+            if (slot.manner.isOld) channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.pipeline().firstContext().close();
+        });
+    }
+
+    private void sendLast(Slot slot, Object message) {
+        if (unsent++ == 0) progressNanos = System.nanoTime();
+        channel.write(message).addListener(written -> {
+            unsent--;
+            outstanding--;
+            progressNanos = System.nanoTime();
+            if (slot.exchange != null) slot.exchange.release();
+            if (!written.isSuccess() || (closesWhenDone && outstanding == 0)) channel.close();
+            else if (!slot.manner.keepAlive) IoThreads.execute(channel.eventLoop(), this::closeGently);
+            onLeft.run();
+        });
+    }
+
+    /// Closing on unread bytes resets the connection, which can destroy the answer before the caller has read it.
+    private void closeGently() {
+        if (!callerIsStillSending.getAsBoolean()) {
+            channel.close();
+            return;
+        }
+        ((DuplexChannel) channel).shutdownOutput();
+        channel.eventLoop().schedule(() -> IoThreads.hangUp(channel), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private static HttpResponse withHeaders(HttpResponse message, Response response, Manner manner) {
+        message.headers()
+                .set(HttpHeaderNames.DATE, HttpDate.now())
+                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set("x-content-type-options", "nosniff");
+        response.headers().forEach(message.headers()::set);
+        if (!manner.keepAlive) message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        else if (manner.isOld) message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        return message;
+    }
+
+    private static Response explain(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) return explain(failure.getCause());
+        if (failure instanceof HttpError error) return error.toResponse();
+        LOG.log(Level.ERROR, "an HTTP handler failed", failure);
+        return new HttpError(500, "internal_error", "the outcome is unknown; see the server's log").toResponse();
+    }
+}

@@ -1,0 +1,72 @@
+package meridian.server.http;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAPublicKey;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import meridian.transport.io.Tls;
+import meridian.transport.process.StartupException;
+
+/// A certificate chain and a key that are known to fit each other. TLS itself would find out only at each handshake,
+/// when the process has long started and taken its banks over.
+final class ServerIdentity {
+    private static final int MIN_RSA_BITS = 1024;
+
+    private final HttpSettings.Tls files;
+    private final List<X509Certificate> chain;
+    private final PrivateKey key;
+
+    /// Reads and checks the files.
+    ///
+    /// @throws StartupException if no handshake could succeed with them
+    ServerIdentity(HttpSettings.Tls files) {
+        this.files = files;
+        try {
+            chain = PemFiles.chain(files.certificate());
+            PublicKey certified = chain.getFirst().getPublicKey();
+            Signature signature = Signature.getInstance(signatureFor(certified));
+            key = PemFiles.key(files.key(), certified.getAlgorithm());
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certified);
+            if (!signature.verify(signed)) throw new KeyException("the key is not that of the first certificate");
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw unusable(e);
+        }
+    }
+
+    /// The kinds of key that the TLS library can serve with.
+    private static String signatureFor(PublicKey key) throws KeyException {
+        if (key.getAlgorithm().equals("EC")) return "SHA256withECDSA";
+        if (key.getAlgorithm().equals("RSA")
+                && ((RSAPublicKey) key).getModulus().bitLength() >= MIN_RSA_BITS) {
+            return "SHA256withRSA";
+        }
+        throw new KeyException("this " + key.getAlgorithm() + " key cannot serve; use RSA of 2048 bits or more, or"
+                + " ECDSA on P-256, P-384 or P-521");
+    }
+
+    SslContext context() {
+        try {
+            return SslContextBuilder.forServer(key, chain)
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .keyStoreType(Tls.KEY_STORE_TYPE)
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw unusable(e);
+        }
+    }
+
+    private StartupException unusable(Exception cause) {
+        return new StartupException(
+                "bad_tls_files", "cannot use " + files.certificate() + " with " + files.key() + ": " + cause);
+    }
+}

@@ -1,0 +1,104 @@
+package meridian.server.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/// Divides a server among its parties, so that each can use up only its own share.
+final class Shares {
+    private static final System.Logger LOG = System.getLogger(Shares.class.getName());
+    private static final int MIN_LOBBY = 256;
+
+    /// About 400,000 transfers. A party that has the server to itself is not paced.
+    private static final long PARTY_BYTES_PER_SECOND = 48 << 20;
+
+    private static final long STRANGERS_BYTES_PER_SECOND = 8 << 20;
+    private static final long STRANGERS_COSTLY_PER_SECOND = 20;
+
+    private final Map<String, Party> parties = new HashMap<>();
+    private final Party strangers;
+    private final int lobbySeats;
+    private final int connections;
+
+    /// Connections get at most half of `openFiles`, since the process needs the rest for its data and its peers.
+    Shares(HttpLimits limits, Set<String> names, long openFiles) {
+        int wantedLobby = Math.max(MIN_LOBBY, limits.connections() / 4);
+        double scale = Math.min(1, openFiles / 2.0 / (limits.connections() + wantedLobby));
+        lobbySeats = (int) (wantedLobby * scale);
+        connections = (int) (limits.connections() * scale);
+        if (scale < 1) {
+            LOG.log(
+                    Level.WARNING,
+                    "this process may open only " + openFiles + " files, so it takes " + connections
+                            + " HTTP connections in place of " + limits.connections());
+        }
+        int ownConnections = connections / 2 / Math.max(1, names.size());
+        var commonConnections = new AtomicLong(connections - (long) ownConnections * names.size());
+        var commonBytes = new AtomicLong(limits.commonBytes());
+        long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
+        for (String name : names) {
+            parties.put(
+                    name,
+                    new Party(
+                            new Quota(ownBytes, commonBytes),
+                            new Quota(ownConnections, commonConnections),
+                            names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
+                            Long.MAX_VALUE,
+                            threads("http-" + name, Integer.MAX_VALUE)));
+        }
+        var nothing = new AtomicLong();
+        strangers = new Party(
+                new Quota(ownBytes, nothing),
+                new Quota(0, nothing),
+                STRANGERS_BYTES_PER_SECOND,
+                STRANGERS_COSTLY_PER_SECOND,
+                threads("http-strangers", Integer.MAX_VALUE));
+    }
+
+    static long openFileLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+    }
+
+    /// A quarter of the cores at most. The threads end by themselves when there is no work.
+    static Executor threads(String name, int queueLength) {
+        int count = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        var pool = new ThreadPoolExecutor(
+                count,
+                count,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(queueLength),
+                new DefaultThreadFactory(name, true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    Party of(@Nullable String name) {
+        return name == null ? strangers : parties.getOrDefault(name, strangers);
+    }
+
+    boolean isKnown(Party party) {
+        return !party.equals(strangers);
+    }
+
+    /// For connections that have not shown a token.
+    int lobbySeats() {
+        return lobbySeats;
+    }
+
+    int allConnections() {
+        return connections + lobbySeats;
+    }
+}

@@ -1,0 +1,104 @@
+package meridian.server.metrics;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.DoubleSupplier;
+import java.util.stream.LongStream;
+import meridian.protocol.json.Json;
+import meridian.protocol.message.Lane;
+import meridian.server.http.Response;
+import meridian.transport.network.TlsNetwork;
+import meridian.transport.network.Traffic;
+
+/// A process's metrics. Nearly all are read from their source when Prometheus asks, so they cost nothing in between.
+/// Names are given without the `meridian.` in front.
+public final class Metrics {
+    private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(
+                    5, 10, 25, 50, 75, 100, 150, 250, 500, 1000, 2500, 10_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    /// Micrometer holds the source of a counter weakly.
+    private final List<DoubleSupplier> sources = new CopyOnWriteArrayList<>();
+
+    /// Starts with the JVM's own metrics, and those of the device that holds `data`.
+    public Metrics(Path data) {
+        List.of(new JvmMemoryMetrics(), new ProcessorMetrics(), new FileDescriptorMetrics(), new UptimeMetrics())
+                .forEach(binder -> binder.bindTo(registry));
+        File folder = data.toFile();
+        gauge("disk.free.bytes", "Space left for the data folder", Tags.empty(), folder::getUsableSpace);
+        gauge("disk.size.bytes", "Size of the data folder's device", Tags.empty(), folder::getTotalSpace);
+    }
+
+    public MeterRegistry registry() {
+        return registry;
+    }
+
+    public void gauge(String name, String help, Tags tags, DoubleSupplier value) {
+        Gauge.builder("meridian." + name, value::getAsDouble)
+                .description(help)
+                .tags(tags)
+                .register(registry);
+    }
+
+    public void counter(String name, String help, Tags tags, DoubleSupplier total) {
+        sources.add(total);
+        FunctionCounter.builder("meridian." + name, total, DoubleSupplier::getAsDouble)
+                .description(help)
+                .tags(tags)
+                .register(registry);
+    }
+
+    public Timer latency(String name, String help, Tags tags) {
+        return Timer.builder("meridian." + name)
+                .description(help)
+                .tags(tags)
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(registry);
+    }
+
+    public void watch(TlsNetwork network, Tags tags) {
+        gauge("network.connections", "Open connections", tags, network::connectionCount);
+        gauge(
+                "network.unreachable",
+                "Nodes that cannot be reached",
+                tags,
+                () -> network.problems().size());
+        counter("network.refusals", "Callers that were turned away", tags, network::refusals);
+        for (Lane lane : Lane.values()) {
+            Traffic traffic = network.traffic(lane);
+            Tags ofLane = tags.and("lane", Json.nameOf(lane));
+            counter("network.sent.messages", "Messages sent", ofLane, traffic::sentMessages);
+            counter("network.sent.bytes", "Bytes sent, before TLS", ofLane, traffic::sentBytes);
+            counter("network.received.messages", "Messages received", ofLane, traffic::receivedMessages);
+            counter("network.received.bytes", "Bytes received, after TLS", ofLane, traffic::receivedBytes);
+            counter(
+                    "network.dropped.messages",
+                    "Messages not sent: queue full or no peer",
+                    ofLane,
+                    traffic::droppedMessages);
+        }
+    }
+
+    /// The answer to `GET /metrics`.
+    public Response scrape() {
+        return Response.text(200, CONTENT_TYPE, registry.scrape());
+    }
+}

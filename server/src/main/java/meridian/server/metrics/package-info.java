@@ -1,0 +1,2 @@
+/// The Prometheus metrics that nodes and gateways both publish.
+package meridian.server.metrics;

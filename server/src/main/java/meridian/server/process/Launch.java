@@ -1,0 +1,46 @@
+package meridian.server.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import meridian.transport.process.Fatal;
+import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
+
+/// The command line of a node or gateway: `SETTINGS [--data DIR]`.
+///
+/// @param data replaces the data folder that the settings name
+public record Launch(Path settings, @Nullable Path data) {
+    /// The whole life of a server's `main`. It never returns: the process ends by a signal or through [Fatal].
+    public static void serve(String[] arguments, Consumer<Launch> start) throws InterruptedException {
+        JsonLog.install("starting");
+        Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
+        start.accept(parse(arguments));
+        announceListening();
+        Rush.afterwards(HeapToucher::start);
+        Thread.currentThread().join();
+    }
+
+    /// Creates the file that `-Dmeridian.listening` names, for a launcher that waits.
+    private static void announceListening() {
+        String file = System.getProperty("meridian.listening");
+        try {
+            if (file != null) Files.writeString(Path.of(file), "");
+        } catch (IOException e) {
+            throw new StartupException("disk_failed", "cannot create " + file + ": " + e.getMessage());
+        }
+    }
+
+    static Launch parse(String[] arguments) {
+        if (arguments.length == 1) return new Launch(Path.of(arguments[0]), null);
+        if (arguments.length == 3 && arguments[1].equals("--data")) {
+            return new Launch(Path.of(arguments[0]), Path.of(arguments[2]));
+        }
+        throw new StartupException("usage", "the arguments are SETTINGS_FILE [--data DIR]");
+    }
+
+    public Path dataOr(Path configured) {
+        return data == null ? configured : data;
+    }
+}

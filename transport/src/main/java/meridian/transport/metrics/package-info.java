@@ -1,2 +1,0 @@
-/// The Prometheus metrics that nodes and gateways both publish.
-package meridian.transport.metrics;
