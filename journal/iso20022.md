@@ -1,7 +1,8 @@
 # ISO 20022 and statements
 
 The figures are in [docs/iso20022.md](../docs/iso20022.md#measured). Only the chosen designs were built and measured;
-the others were ruled out by argument.
+the others were ruled out by argument. Two steps of the next two sections proved wrong: see
+[message-seals.md](message-seals.md).
 
 ## When is a rejection true?
 
