@@ -2,6 +2,7 @@ package meridian.protocol.crypto;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -35,6 +36,29 @@ public record Peaks(long size, List<Hash> roots) implements Writable {
         Hash node = right;
         for (int i = fromPeak; i < toPeak; i++) node = Merkle.parent(roots.get(i), node);
         return node;
+    }
+
+    /// The path of one leaf in a tree of `size`. It looks at one leaf for each level of the tree, none before `index`.
+    ///
+    /// @param before the peaks before the leaf of that index was added
+    public static List<Hash> path(long index, long size, LongFunction<Peaks> before, LongFunction<Hash> leafAt) {
+        Peaks left = before.apply(index);
+        var path = new ArrayList<Hash>();
+        for (int level = 0; (size - 1) >> level > 0; level++) {
+            long siblingStart = ((index >> level) ^ 1) << level;
+            if (siblingStart < index) {
+                path.add(left.roots.get(left.countBelow(level)));
+            } else if (siblingStart < size) {
+                long last = Math.min(siblingStart + (1L << level), size) - 1;
+                Peaks beforeLast = before.apply(last);
+                path.add(beforeLast.join(leafAt.apply(last), 0, beforeLast.countBelow(level)));
+            }
+        }
+        return List.copyOf(path);
+    }
+
+    private int countBelow(int level) {
+        return Long.bitCount(size & ((1L << level) - 1));
     }
 
     public static Peaks read(Reader in) {

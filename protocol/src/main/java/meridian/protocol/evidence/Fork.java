@@ -3,10 +3,13 @@ package meridian.protocol.evidence;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import java.util.function.LongFunction;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.chain.Descent;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.evidence.Misbehaviour.Divergence;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
@@ -27,6 +30,23 @@ public record Fork(List<CompactHeader> headers, @Nullable Divergence path) imple
         headers = List.copyOf(headers);
         require(!headers.isEmpty() && headers.size() <= MAX_HEADERS, "a fork shows 1 to 64 headers");
         require(path == null || headers.size() == 1, "a path leads to the signed header itself");
+    }
+
+    /// What the block at `laterHeight` says of its view at `height`.
+    ///
+    /// @param headerAt the chain of that block, which has a descent
+    public static Fork of(long height, long laterHeight, LongFunction<BlockHeader> headerAt) {
+        CompactHeader later = headerAt.apply(laterHeight).compact();
+        long first = laterHeight - later.ancestorCount();
+        if (height < first) return new Fork(List.of(later), null);
+        LongFunction<Hash> leafAt =
+                index -> Descent.leaf(headerAt.apply(first + index).hash());
+        List<Hash> path = Peaks.path(
+                height - first,
+                later.ancestorCount(),
+                index -> headerAt.apply(first + index).descent().ancestors(),
+                leafAt);
+        return new Fork(List.of(later), new Divergence(leafAt.apply(height - first), path));
     }
 
     @Override

@@ -36,16 +36,7 @@ public record History(long size, List<Hash> peaks) implements Writable {
         return edge().root();
     }
 
-    /// The subtree of at most `2^level` leaves that ends with the next commit.
-    Hash subtreeEndingWith(Commit commit, int level) {
-        return edge().join(leaf(commit), 0, peaksBelow(level));
-    }
-
-    int peaksBelow(int level) {
-        return Long.bitCount(size & ((1L << level) - 1));
-    }
-
-    private Peaks edge() {
+    Peaks edge() {
         return new Peaks(size, peaks);
     }
 

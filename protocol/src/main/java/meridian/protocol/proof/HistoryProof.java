@@ -1,10 +1,11 @@
 package meridian.protocol.proof;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.LongFunction;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -16,18 +17,13 @@ public record HistoryProof(List<Hash> path) implements Writable {
     /// `laterHeight - 1`. So it needs no index, and works on a node that has nothing older.
     public static HistoryProof build(long height, long laterHeight, LongFunction<BlockResults> resultsAt) {
         if (height >= laterHeight) throw new IllegalArgumentException("a history holds only lower heights");
-        History before = resultsAt.apply(height).history();
-        var path = new ArrayList<Hash>();
-        for (int level = 0; (laterHeight - 1) >> level > 0; level++) {
-            long siblingStart = ((height >> level) ^ 1) << level;
-            if (siblingStart < height) {
-                path.add(before.peaks().get(before.peaksBelow(level)));
-            } else if (siblingStart < laterHeight) {
-                BlockResults last = resultsAt.apply(Math.min(siblingStart + (1L << level), laterHeight) - 1);
-                path.add(last.history().subtreeEndingWith(last.commit(), level));
-            }
-        }
-        return new HistoryProof(List.copyOf(path));
+        var read = new HashMap<Long, BlockResults>();
+        LongFunction<BlockResults> once = at -> read.computeIfAbsent(at, resultsAt::apply);
+        return new HistoryProof(Peaks.path(
+                height,
+                laterHeight,
+                at -> once.apply(at).history().edge(),
+                at -> History.leaf(once.apply(at).commit())));
     }
 
     /// Whether `later` states that `earlier` is the commit of its height.

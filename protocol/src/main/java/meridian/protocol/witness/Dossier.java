@@ -24,6 +24,7 @@ final class Dossier {
     private static final int MAX_STRAYS = 1024;
     private static final int MAX_VIEWS = 256;
     private static final int MAX_UNTRACED = 16;
+    private static final int MAX_UNTRACED_VOTES = 128;
     private static final Duration BURST = Duration.ofSeconds(2);
 
     /// Where an honest member signs at most one vote of a kind, or one COMMIT.
@@ -40,6 +41,9 @@ final class Dossier {
 
     /// Stray COMMITs that have not been compared with the history under [#latestAgreeing].
     final Deque<Signed<?>> untraced = new ArrayDeque<>();
+
+    /// Stray votes that have not been compared with the seat's [LastVotes].
+    final Deque<Signed<Vote>> untracedVotes = new ArrayDeque<>();
 
     /// The seat's highest COMMIT that equals the host's own result. Its signature is not checked.
     @Nullable
@@ -83,6 +87,10 @@ final class Dossier {
                 untraced.addLast(stray);
                 if (untraced.size() > MAX_UNTRACED) untraced.removeFirst();
             }
+        }
+        if (stray.statement() instanceof Vote vote) {
+            untracedVotes.addLast(new Signed<>(vote, stray.seat(), stray.signature()));
+            if (untracedVotes.size() > MAX_UNTRACED_VOTES) untracedVotes.removeFirst();
         }
         trim(lowestLockByView, currentView);
         trim(highestFinalizeByView, currentView);

@@ -38,6 +38,7 @@ final class Examiner {
     private final Charges charges;
     private final Senders senders;
     private final ForkFinder forkFinder;
+    private final LastVotes lastVotes;
     private final Consumer<Signed<?>> spread;
 
     Examiner(
@@ -48,6 +49,7 @@ final class Examiner {
             Charges charges,
             Senders senders,
             ForkFinder forkFinder,
+            LastVotes lastVotes,
             Consumer<Signed<?>> spread) {
         this.settings = settings;
         this.frontier = frontier;
@@ -56,6 +58,7 @@ final class Examiner {
         this.charges = charges;
         this.senders = senders;
         this.forkFinder = forkFinder;
+        this.lastVotes = lastVotes;
         this.spread = spread;
     }
 
@@ -92,6 +95,7 @@ final class Examiner {
             if (signed.seat() >= seats.size()) continue;
             if (slot.agrees(signed.statement())) {
                 agreeing.add(signed);
+                noteOwnVote(entry, slot, committee);
                 charges.compare(signed, slot.rivals);
                 noteAgreeing(signed, slot, seats.get(signed.seat()), nowNanos);
             } else if (isNews(signed, committee, nowNanos) && !slot.hasRival(signed)) {
@@ -127,6 +131,16 @@ final class Examiner {
             }
         }
         return null;
+    }
+
+    private void noteOwnVote(Slot.Waiting entry, Slot slot, Committee committee) {
+        Signed<?> signed = entry.signed();
+        if (signed.statement() instanceof Vote vote
+                && slot.view == vote.view()
+                && entry.from() instanceof Peer.Node sender
+                && committee.member(signed.seat()).name().equals(sender.name())) {
+            lastVotes.note(new Signed<>(vote, signed.seat(), signed.signature()));
+        }
     }
 
     private void noteAgreeing(Signed<?> signed, Slot slot, Dossier dossier, long nowNanos) {

@@ -1,15 +1,22 @@
 package meridian.protocol.witness;
 
+import java.util.List;
 import java.util.function.Consumer;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour.Divergence;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /// What a [Witness] tells and asks the process that runs it. All calls come on the witness's loop.
 public interface Host {
+    /// A run of views, whose last votes are stored together.
+    record Page(long epoch, long number) {}
+
     /// The first proof against this seat in this epoch. The host stores it durably, and hands it back at its next
     /// start.
     void proved(Charge charge);
@@ -35,5 +42,17 @@ public interface Host {
     /// null if the host lacks the blocks.
     default void trace(long height, long laterHeight, Consumer<@Nullable Divergence> answer) {
         answer.accept(null);
+    }
+
+    /// Like [#trace], for what the host's block at `laterHeight` says of its view at `height`.
+    default void descent(long height, long laterHeight, Consumer<@Nullable Fork> answer) {
+        answer.accept(null);
+    }
+
+    /// Stores these votes for good, in place of the page's earlier ones.
+    default void keepVotes(Page page, List<Signed<Vote>> votes) {}
+
+    default List<Signed<Vote>> votesOn(Page page) {
+        return List.of();
     }
 }

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /// Every public method may be called from any thread.
 public final class Witness implements Receiver {
     private static final Duration RESULT_PERIOD = Duration.ofSeconds(1);
+    private static final Duration SAVE_PERIOD = Duration.ofSeconds(30);
 
     private final Loop loop;
     private final Network network;
@@ -55,6 +56,8 @@ public final class Witness implements Receiver {
     private final Intake intake;
     private final Examiner examiner;
     private final Tracer tracer;
+    private final LastVotes lastVotes;
+    private final VoteTracer voteTracer;
     private final Gossip gossip;
 
     private final List<Commit> unreported = new ArrayList<>();
@@ -86,6 +89,7 @@ public final class Witness implements Receiver {
             gossip.proofs.add(proof, loop.nanoTime());
             mustReportNow = true;
         });
+        lastVotes = new LastVotes(charges, host);
         examiner = new Examiner(
                 settings,
                 frontier,
@@ -94,9 +98,11 @@ public final class Witness implements Receiver {
                 charges,
                 senders,
                 new ForkFinder(dossiers, charges, senders, errands, host),
+                lastVotes,
                 stray -> gossip.strays.add(stray, loop.nanoTime()));
         intake = new Intake(frontier, window, dossiers, charges, errands, this::hasten, loop.nanoTime());
         tracer = new Tracer(loop, window, dossiers, charges, errands, host);
+        voteTracer = new VoteTracer(loop, frontier, window, dossiers, charges, lastVotes, errands, host);
         gossip.address(members(epochs));
         charges.restore(stored);
     }
@@ -104,6 +110,8 @@ public final class Witness implements Receiver {
     public void start() {
         loop.every(settings.tick(), this::tick);
         loop.every(RESULT_PERIOD, this::reportResults);
+        loop.every(RESULT_PERIOD, this::traceVotes);
+        loop.every(SAVE_PERIOD, lastVotes::save);
     }
 
     /// For a gateway, which reports to the committee.
@@ -255,6 +263,11 @@ public final class Witness implements Receiver {
         dossiers.expire();
         gossip.strays.dropBefore(nowNanos - settings.retention().toNanos());
         gossip.flush(nowNanos);
+    }
+
+    private void traceVotes() {
+        lastVotes.check();
+        voteTracer.traceDue();
     }
 
     private void reportResults() {

@@ -9,10 +9,12 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.evidence.Charge;
+import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.genesis.Genesis;
@@ -26,6 +28,8 @@ import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.witness.CaseFile;
 import meridian.protocol.witness.Host;
@@ -232,6 +236,31 @@ public final class Accountability implements Part {
                 StoredBlock block = stored.apply(height);
                 if (block != null) witness.recalled(block.commit(), block.certificate());
                 done.run();
+            });
+        }
+
+        @Override
+        public void keepVotes(Page page, List<Signed<Vote>> votes) {
+            files.store(page, votes);
+        }
+
+        @Override
+        public List<Signed<Vote>> votesOn(Page page) {
+            return files.votesOn(page);
+        }
+
+        @Override
+        public void descent(long height, long laterHeight, Consumer<@Nullable Fork> answer) {
+            around.withStored(stored -> {
+                LongFunction<BlockHeader> headers = at -> Optional.ofNullable(stored.apply(at))
+                        .map(block -> block.block().header())
+                        .filter(header -> header.version() > 1)
+                        .orElseThrow();
+                try {
+                    answer.accept(Fork.of(height, laterHeight, headers));
+                } catch (NoSuchElementException notHeld) {
+                    answer.accept(null);
+                }
             });
         }
 

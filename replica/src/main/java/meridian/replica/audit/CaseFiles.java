@@ -2,32 +2,36 @@ package meridian.replica.audit;
 
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import meridian.protocol.witness.Host;
 import meridian.replica.port.Disk;
 
-/// Proofs, forks and alarms on disk, one small checksummed file each, so that damage to one costs only that one. Other
-/// nodes send their proofs again whenever this one connects.
+/// Proofs, forks, alarms and pages of votes on disk, one small checksummed file each, so that damage to one costs only
+/// that one. Other nodes send their proofs again whenever this one connects.
 public final class CaseFiles {
     private static final System.Logger LOG = System.getLogger(CaseFiles.class.getName());
     private static final String FOLDER = "evidence";
     private static final String PROOF = ".proof";
     private static final String FORK = ".fork";
+    private static final String VOTES = ".votes";
     private static final String ALARM = ".alarm";
     private static final String SETTLED = ".settled";
     private static final String PARTIAL = "partial";
     private static final int VERSION = 1;
-    private static final int MAX_BYTES = 64 << 10;
+    private static final int MAX_BYTES = 4 << 20;
 
     private final Disk folder;
 
@@ -55,6 +59,20 @@ public final class CaseFiles {
         store(fork.epoch() + FORK, fork);
     }
 
+    void store(Host.Page page, List<Signed<Vote>> votes) {
+        store(nameOf(page), out -> out.list(votes));
+    }
+
+    List<Signed<Vote>> votesOn(Host.Page page) {
+        if (!folder.list().contains(nameOf(page))) return List.of();
+        return load(nameOf(page), in -> in.list(MAX_BYTES, each -> Signed.read(each, Vote::read)))
+                .orElse(List.of());
+    }
+
+    private static String nameOf(Host.Page page) {
+        return page.epoch() + "-" + page.number() + VOTES;
+    }
+
     void store(Alarm alarm) {
         store(alarm.height() + ALARM, alarm);
     }
@@ -78,15 +96,19 @@ public final class CaseFiles {
     }
 
     private <T> List<T> loadAll(String suffix, Function<Reader, T> read) {
-        var values = new ArrayList<T>();
-        for (String name : folder.list()) {
-            try {
-                if (name.endsWith(suffix)) values.add(Reader.decode(load(name).array(), read));
-            } catch (MalformedException e) {
-                LOG.log(Level.WARNING, "passing over the damaged file " + FOLDER + "/" + name + ": " + e.getMessage());
-            }
+        return folder.list().stream()
+                .filter(name -> name.endsWith(suffix))
+                .flatMap(name -> load(name, read).stream())
+                .toList();
+    }
+
+    private <T> Optional<T> load(String name, Function<Reader, T> read) {
+        try {
+            return Optional.of(Reader.decode(load(name).array(), read));
+        } catch (MalformedException e) {
+            LOG.log(Level.WARNING, "passing over the damaged file " + FOLDER + "/" + name + ": " + e.getMessage());
+            return Optional.empty();
         }
-        return values;
     }
 
     private Bytes load(String name) {

@@ -1,0 +1,61 @@
+package meridian.protocol.witness;
+
+import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.port.Loop;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
+
+/// Compares stray votes with their signers' [LastVotes]. That catches a vote whose counterpart the window has
+/// forgotten, and one that never had a counterpart at its own height.
+record VoteTracer(
+        Loop loop,
+        Frontier frontier,
+        Window window,
+        Dossiers dossiers,
+        Charges charges,
+        LastVotes lastVotes,
+        Errands errands,
+        Host host) {
+    /// Asks about the strays whose signers have voted on since, or whose view is over.
+    void traceDue() {
+        for (Dossier dossier : dossiers.all()) {
+            dossier.untracedVotes.removeIf(stray -> charges.covers(stray) || isForFinalBlock(stray));
+            for (Signed<Vote> stray : dossier.untracedVotes.stream().toList()) {
+                if (!lastVotes.hasLatelyPassed(stray) && !isOver(stray.statement())) continue;
+                errands.add(dossier, stray, done -> {
+                    dossier.untracedVotes.remove(stray);
+                    trace(stray, done);
+                });
+            }
+        }
+    }
+
+    private void trace(Signed<Vote> stray, Runnable done) {
+        Signed<Vote> last = lastVotes.inLineOf(stray);
+        if (last == null || last.statement().height() <= stray.statement().height()) {
+            Misbehaviour conflict = last == null ? null : Misbehaviour.of(last, stray);
+            if (conflict != null) charges.press(conflict);
+            done.run();
+            return;
+        }
+        host.descent(stray.statement().height(), last.statement().height(), fork -> {
+            if (fork != null && fork.offence(stray.statement(), last.statement()) != null) {
+                loop.post(() -> charges.press(new Misbehaviour(stray, last, fork)));
+            }
+            done.run();
+        });
+    }
+
+    /// It was a stray only because the host lagged.
+    private boolean isForFinalBlock(Signed<Vote> stray) {
+        Slot slot = window.find(Place.of(stray.statement()));
+        return slot != null && slot.ownResult && slot.agrees(stray.statement());
+    }
+
+    private boolean isOver(Vote vote) {
+        Commit latest = frontier.latest();
+        return latest != null
+                && (vote.epoch() < latest.epoch() || (vote.epoch() == latest.epoch() && vote.view() < frontier.view()));
+    }
+}
