@@ -9,6 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.wire.MalformedException;
 import meridian.transport.process.StartupException;
@@ -57,13 +58,17 @@ public record SettingsFile(Path location) {
     public static RosterFile readRosterBeside(Path genesisFile, Genesis genesis) {
         Path file = genesisFile.resolveSibling(RosterFile.NAME);
         if (!Files.exists(file)) return RosterFile.founding(genesis);
-        return parse(file, "bad_roster_file", bytes -> RosterFile.fromJson(bytes, genesis));
+        return parse(file, EpochChain.MAX_FILE_BYTES, "bad_roster_file", bytes -> RosterFile.fromJson(bytes, genesis));
     }
 
     /// Reads a small file that settings name. Any failure becomes a [StartupException] with this code.
     public static <T> T parse(Path file, String code, Function<byte[], T> parser) {
+        return parse(file, MAX_BYTES, code, parser);
+    }
+
+    private static <T> T parse(Path file, long maxBytes, String code, Function<byte[], T> parser) {
         try {
-            if (Files.size(file) > MAX_BYTES) throw new StartupException(code, file + " is too large");
+            if (Files.size(file) > maxBytes) throw new StartupException(code, file + " is too large");
             return parser.apply(Files.readAllBytes(file));
         } catch (NoSuchFileException _) {
             throw new StartupException(code, file + " does not exist");

@@ -48,6 +48,10 @@ class AlarmsTest {
             assertFalse(status.contains("B03 cannot pay"), status);
             assertEquals(503, cluster.get("B03", "/health").code());
             assertEquals("true", cluster.get("B03", "/v1/status").text("can_pay"));
+
+            var restarted = cluster.run("up");
+            assertEquals(0, restarted.exitCode(), restarted::err);
+            assertTrue(restarted.err().contains("B01 cannot pay: bank_suspended"), restarted::err);
         }
     }
 
