@@ -49,6 +49,15 @@ tests:
       - { series: 'meridian_gateway_can_pay{bank="B01"}', values: 1 0x4 }
     promql_expr_test:
       - { expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 3m, exp_samples: [{ value: 1 }] }
+  - name: an issue or a redemption alerts for a quarter of an hour, and a node that replays old ones does not
+    interval: 1m
+    input_series:
+      - { series: 'meridian_ledger_fundings{instance="a"}', values: 7x30 8x30 }
+      - { series: 'meridian_ledger_fundings{instance="b"}', values: NaN 0x18 3 7x40 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 25m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="MeridianSupplyChanged"})', eval_time: 32m, exp_samples: [{ value: 1 }] }
+      - { expr: count(ALERTS), eval_time: 50m, exp_samples: [] }
   - name: crowded seats alert only if they do not move back
     interval: 1m
     input_series:

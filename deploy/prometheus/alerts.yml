@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "The alarm {{ $labels.code }} is raised; 'meridian status' has its detail"
           runbook: docs/monitoring.md#meridianalarm
+      # By the count and not the supply, which an issue and a redemption together can leave as it was.
+      - alert: MeridianSupplyChanged
+        expr: max(meridian_ledger_fundings) > max(meridian_ledger_fundings offset 15m)
+        labels: { severity: warning }
+        annotations:
+          summary: Money was issued or redeemed
+          runbook: docs/monitoring.md#meridiansupplychanged
       - alert: MeridianDiskFilling
         expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1 or predict_linear(meridian_disk_free_bytes[1h], 86400) < 0
         for: 15m

@@ -1,4 +1,11 @@
-export { Gateway, GatewayError, type GatewayOptions, type ProvenReceipt, type Uncertified } from "./gateway/client.js";
+export {
+  Gateway,
+  GatewayError,
+  type GatewayOptions,
+  type Hold,
+  type ProvenReceipt,
+  type Uncertified,
+} from "./gateway/client.js";
 export type { Transfer } from "./gateway/transfer.js";
 export { type Genesis, parseGenesis } from "./ledger/genesis.js";
 export type { Balance } from "./proof/balance.js";

@@ -7,6 +7,7 @@ import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
 import { Attempts } from "./attempts.js";
 import { type Floor, floorOf } from "./floor.js";
+import { decides, type HoldState, holdSchema, type Position } from "./hold.js";
 import { plainAccount, settles, type Transfer } from "./transfer.js";
 
 export interface GatewayOptions {
@@ -24,6 +25,15 @@ export interface GatewayOptions {
 
 /** What a verified receipt proves, with the file's text to keep. */
 export type ProvenReceipt = Receipt & { file: string };
+
+/** What became of a hold. No receipt exists for `open` and `expired`, so those are the gateway's word. */
+export interface Hold {
+  state: HoldState;
+  /** Proves the hold's terms and its reference. */
+  placed: ProvenReceipt;
+  /** Proves that it was posted or voided. */
+  decided?: ProvenReceipt;
+}
 
 const uncertifiedSchema = z.object({
   status: z.enum(["pending", "refused", "conflict", "invalid"]),
@@ -119,6 +129,26 @@ export class Gateway {
     check(balance.account === plainAccount(account), `the proof is for ${balance.account}`);
     check(balance.height >= floor, `the proof is for height ${balance.height}, below ${floor}`);
     return this.#accept(balance, proof);
+  }
+
+  /** A hold that this bank placed, or that `payerBank` placed in its favour. Money moved only if it is `posted`. */
+  async hold(id: string, payerBank = this.#options.bank): Promise<Hold> {
+    const query = { payer_bank: payerBank, min_height: `${this.height}` };
+    const found = shaped(holdSchema, await this.#call("GET", `holds/${encodeURIComponent(id)}`, query));
+    const { state, ended } = found;
+    const placed = await this.#receiptAt(found.placed);
+    const isHold = placed.kind === "hold" && placed.status === "applied";
+    check(isHold && placed.id === id.toLowerCase() && placed.bank === payerBank, `the receipt does not place ${id}`);
+    if (state === "open" || state === "expired") return { state, placed };
+    check(ended, `nothing shows that ${id} was ${state}`);
+    const decided = await this.#receiptAt(ended);
+    check(decides(decided, placed, state), `the receipt does not show that ${id} was ${state}`);
+    return { state, placed, decided };
+  }
+
+  async #receiptAt({ height, index }: Position): Promise<ProvenReceipt> {
+    const json = await this.#call("GET", `feed/${height}/${index}/receipt`, {});
+    return this.#accept(verifyReceipt(json, this.#options.genesis), json);
   }
 
   async #outcome(id: string, answer: unknown): Promise<ProvenReceipt | Uncertified> {

@@ -40,6 +40,18 @@ test("a running cluster's receipts, balances and evidence verify", { timeout: 30
   const balance = await gateway.balance(`${bank}-1`);
   assert.equal("balance" in balance && balance.balance, "98750.00");
 
+  const [hold, terms] = [randomUUID(), [`${bank}-3`, `${bank}-4`, "5.00"]];
+  const until = new Date(Date.now() + 3_600_000).toISOString();
+  meridian("hold", "place", ...terms, "--until", until, "--reference", "c0de", "--id", hold);
+  assert.equal((await gateway.hold(hold)).state, "open");
+  meridian("hold", "void", ...terms, "--reference", "c0de", "--hold", hold);
+  const { state, decided } = await gateway.hold(hold);
+  assert.deepEqual([state, decided?.kind === "void_hold" && decided.reference], ["voided", "c0de"]);
+
+  const approval = ["B07-2", "1.00", "--reference", "01", "--bank", bank, "--receipt", join(folder, "approval.json")];
+  meridian("funding", "approve-issue", ...approval);
+  assert.ok("signature" in verify(read("approval.json"), genesis));
+
   meridian("drill", "core-3", "equivocate");
   const evidence = join(folder, "evidence");
   mkdirSync(evidence);

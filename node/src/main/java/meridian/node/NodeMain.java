@@ -36,6 +36,7 @@ public final class NodeMain {
             JsonLog.install(settings.name());
             VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
+            HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
             started.set(NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop));
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
         });

@@ -88,10 +88,12 @@ public final class NodeProcess implements AutoCloseable {
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
         this.replica = replica;
-        var monitor = new Monitor(replica, ported, network);
+        var monitor = new Monitor(replica, ported, network, genesis.decimals());
         this.monitor = monitor;
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);
+        replica.follower()
+                .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
         replica.follower()
                 .listen(new SpareLabel(disk, replica.follower().blocks().loop(), settings.name()));
         replica.follower()

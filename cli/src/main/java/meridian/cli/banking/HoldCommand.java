@@ -1,17 +1,29 @@
 package meridian.cli.banking;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Instant;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
+import meridian.cli.Terminal;
+import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.ClusterOption;
+import meridian.cli.csv.CsvOutput;
 import meridian.cli.csv.Spellings;
+import meridian.cli.payment.BankGateway;
+import meridian.protocol.json.Json;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @AutoService(Subcommand.class)
@@ -76,6 +88,44 @@ public final class HoldCommand extends CommandGroup {
     void release(@Mixin Sending sending, @Mixin Terms terms, @Mixin Hold hold)
             throws IOException, InterruptedException {
         decide(Kind.VOID_HOLD, sending, terms, hold);
+    }
+
+    @Command(name = "show", description = "Print whether a hold is open, posted, voided or expired.")
+    void show(
+            @Mixin ClusterOption dir,
+            @Parameters(paramLabel = "PAYER_BANK", description = "The bank that placed it, such as B01.") String payer,
+            @Parameters(paramLabel = "UUID", description = "The id that placed it.") String id,
+            @Option(names = "--bank", paramLabel = "BANK", description = "Ask as the payee's bank.") @Nullable
+                    String bank)
+            throws IOException, InterruptedException {
+        Cluster cluster = dir.open();
+        String path = "/v1/holds/" + Spellings.id(id) + "?payer_bank=" + URLEncoder.encode(payer, UTF_8);
+        try (var http = new ClusterHttp(cluster)) {
+            JsonNode hold = Json.parse(new BankGateway(cluster, http, bank == null ? payer : bank).get(path));
+            new CsvOutput(
+                            Terminal.out(),
+                            "id",
+                            "state",
+                            "from",
+                            "to",
+                            "amount",
+                            "expires",
+                            "reference",
+                            "placed_height",
+                            "ended_height",
+                            "as_of")
+                    .row(
+                            Json.text(hold, "id"),
+                            Json.text(hold, "state"),
+                            Json.text(hold, "from"),
+                            Json.text(hold, "to"),
+                            Json.text(hold, "amount"),
+                            Instant.ofEpochMilli(Json.integer(hold, "expires_ms")),
+                            hold.path("reference").asString(""),
+                            hold.at("/placed/height").asString(""),
+                            hold.at("/ended/height").asString(""),
+                            Json.integer(hold, "as_of"));
+        }
     }
 
     private static void decide(Kind kind, Sending sending, Terms terms, Hold hold)

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.node.HeapLabel;
 
 /// The command line that runs one of a cluster's processes.
 final class JavaCommand {
@@ -26,8 +27,9 @@ final class JavaCommand {
     static List<String> of(Cluster cluster, Entry process) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
         boolean joinsTheRush = isInstalled("setsid") && Priority.joinsTheRush(cluster, process);
-        var flags =
-                new JvmFlags(process.kind(), cluster.file().accounts(), Machine.current(), neighbours, joinsTheRush);
+        long needed = HeapLabel.neededMebibytes(cluster.dataOf(process), cluster.genesis());
+        var flags = new JvmFlags(
+                process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours, joinsTheRush);
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 

@@ -5,11 +5,17 @@ import java.util.List;
 
 /// The JVM flags for one process, from its kind, the size of the ledger and the room on its host.
 ///
+/// @param accounts those of the genesis, by which the heap that a node starts with is sized
+/// @param neededMebibytes what a node's heap must be able to grow to: see [meridian.node.HeapLabel]
 /// @param neighbours how many of the cluster's processes run on the host, this one included
 /// @param joinsTheRush see [Priority#joinsTheRush]
-record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours, boolean joinsTheRush) {
+record JvmFlags(
+        ProcessKind kind, long accounts, long neededMebibytes, Machine machine, int neighbours, boolean joinsTheRush) {
     /// Balances, their index and the state tree.
     private static final long STATE_BYTES_PER_ACCOUNT = 30;
+
+    /// The serial collector does not count one of its survivor spaces as heap.
+    private static final long UNCOUNTED_MEBIBYTES = 64;
 
     private static final int SMALL_CORES = 4;
 
@@ -101,14 +107,14 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
     }
 
     /// No threads of the collector's own, and no memory touched before it is needed.
-    private static List<String> frugal(long usualMebibytes) {
-        return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", "-Xmx" + (usualMebibytes * 2 + 1024) + "m");
+    private List<String> frugal(long usualMebibytes) {
+        return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", maxHeap(usualMebibytes * 2 + 1024));
     }
 
     /// On a crowded host CPU and memory are scarcer than a pause is harmful. Shenandoah would fill all that it may.
     /// The low time ratio keeps G1 from using the room above the usual size until it must, and it then grows in
     /// small steps.
-    private static List<String> thrifty(long mebibytes, long maxMebibytes) {
+    private List<String> thrifty(long mebibytes, long maxMebibytes) {
         var flags = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
@@ -116,7 +122,7 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1ExpandByPercentOfAvailable=3",
                 "-Xms" + mebibytes + "m",
-                "-Xmx" + maxMebibytes + "m"));
+                maxHeap(maxMebibytes)));
         flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
         return flags;
     }
@@ -130,13 +136,13 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
 
     /// The launcher names the best short-pause collector that this JDK has. ZGC's heap is a file, which only the JVM
     /// can touch in advance.
-    private static List<String> shortPauses(long mebibytes, long maxMebibytes) {
+    private List<String> shortPauses(long mebibytes, long maxMebibytes) {
         var flags = new ArrayList<>(
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
         flags.addAll(List.of(
                 flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING,
                 "-Xms" + mebibytes + "m",
-                "-Xmx" + maxMebibytes + "m"));
+                maxHeap(maxMebibytes)));
         return flags;
     }
 
@@ -148,10 +154,15 @@ record JvmFlags(ProcessKind kind, long accounts, Machine machine, int neighbours
                 "-Xms" + (96 + stateMebibytes() * 3 / 4) + "m",
                 "-XX:MinHeapFreeRatio=10",
                 "-XX:MaxHeapFreeRatio=25",
-                "-Xmx" + (256 + stateMebibytes() * 5 / 4) + "m",
+                maxHeap(256 + stateMebibytes() * 5 / 4),
                 "-XX:ReservedCodeCacheSize=64m"));
         if (IS_LINUX) flags.add("-XX:+UseTransparentHugePages");
         return flags;
+    }
+
+    private String maxHeap(long usualMebibytes) {
+        long least = kind == ProcessKind.GATEWAY ? 0 : neededMebibytes + UNCOUNTED_MEBIBYTES;
+        return "-Xmx" + Math.max(usualMebibytes, least) + "m";
     }
 
     private long stateMebibytes() {

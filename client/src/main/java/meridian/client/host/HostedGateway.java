@@ -13,6 +13,7 @@ import meridian.client.core.Environment;
 import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.client.day.BusinessDays;
+import meridian.client.hold.HoldBook;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
 import meridian.protocol.committee.Peer;
@@ -38,6 +39,7 @@ public final class HostedGateway implements AutoCloseable {
     private final SocketLoop loop;
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
+    private final HoldBook holds;
     private volatile TlsNetwork network;
     private PublicKey gatewayKey;
     private boolean closed;
@@ -71,6 +73,7 @@ public final class HostedGateway implements AutoCloseable {
                 store,
                 new SecureRandom());
         gateway = new Gateway(environment, config.paymentKey(), new Events());
+        holds = new HoldBook(gateway, data);
         gateway.start();
         network.start(gateway);
     }
@@ -82,6 +85,11 @@ public final class HostedGateway implements AutoCloseable {
     /// Statements and net positions, whose temporary files go in its data folder.
     public BusinessDays days(long minHeight, Duration patience) {
         return new BusinessDays(gateway, data, minHeight, patience);
+    }
+
+    /// What became of holds, from an index in its data folder.
+    public HoldBook holds() {
+        return holds;
     }
 
     /// For its traffic counts, and for why a node cannot be reached.
@@ -128,6 +136,7 @@ public final class HostedGateway implements AutoCloseable {
         network.close();
         loop.close();
         gateway.stop();
+        holds.close();
         store.close();
     }
 

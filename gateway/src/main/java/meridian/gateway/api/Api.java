@@ -44,6 +44,7 @@ public final class Api {
         AccountRoutes.addTo(this);
         LedgerRoutes.addTo(this);
         FeedRoutes.addTo(this);
+        HoldRoutes.addTo(this);
         DayRoutes.addTo(this);
         IsoRoutes.addTo(this);
         ContinuityRoutes.addTo(this);

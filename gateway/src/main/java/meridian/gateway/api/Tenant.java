@@ -21,6 +21,7 @@ import meridian.server.metrics.Metrics;
 /// One bank that this process serves, with its metrics.
 public final class Tenant {
     private static final int MAX_REPORTS = 4;
+    private static final int MAX_HOLD_SEARCHES = 32;
 
     private final String name;
     private final HostedGateway hosted;
@@ -31,6 +32,7 @@ public final class Tenant {
     private final DirectoryFile directory;
     private final SaltKeys saltKeys;
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
+    private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
 
     public Tenant(
             String name,
@@ -101,6 +103,11 @@ public final class Tenant {
     /// Bounds the statements and net positions under way, each of which holds a thread, memory and a file.
     Semaphore reports() {
         return reports;
+    }
+
+    /// Bounds the lookups of holds under way, each of which holds a thread.
+    Semaphore holdSearches() {
+        return holdSearches;
     }
 
     Path gatewayKeyFile() {

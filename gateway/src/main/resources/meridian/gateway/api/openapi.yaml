@@ -192,6 +192,21 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/holds/{id}:
+    get:
+      operationId: getHold
+      summary: What became of a hold that the bank pays or is paid by
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - { name: payer_bank, in: query, description: "The bank that placed it, if that is another.", schema: { type: string } }
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The hold at `as_of`. Its money moved only if it is `posted`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Hold" } } }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/ledger:
     get:
       operationId: getLedger
@@ -358,7 +373,7 @@ paths:
       summary: Whether every bank's gateway in this process is serving
       security: []
       responses:
-        "200": { description: Each is writing or is a spare. }
+        "200": { description: Each bank can pay through it. }
         "503": { $ref: "#/components/responses/Error" }
   /metrics:
     get:
@@ -467,8 +482,9 @@ components:
         | `cancel` | none |
         | `open`, `freeze`, `unfreeze`, `close` | `account` |
         | `hold` | `from`, `to`, `amount`, `expires_ms`; optionally `reference` |
-        | `post_hold`, `void_hold` | `hold`, `from`, `to`, `amount` |
-        | `approve_issue`, `approve_redeem`, `issue`, `redeem` | `account`, `amount`, `reference` |
+        | `post_hold`, `void_hold` | `hold`, `from`, `to`, `amount`; optionally the hold's `reference` |
+        | `approve_issue`, `approve_redeem` | `account`, `amount`, `reference`, `expires_ms`, `signature` |
+        | `issue`, `redeem` | `account`, `amount`, `reference` |
         | `close_day` | `day` |
       properties:
         kind:
@@ -485,7 +501,29 @@ components:
         reference: { type: string, pattern: "^([0-9a-fA-F]{2}){0,32}$" }
         linked: { type: boolean }
         hold: { type: string, format: uuid, description: The id that placed the hold. }
+        signature: { type: string, pattern: "^[0-9a-fA-F]{128}$", description: The bank's treasury key's on an approval. }
         day: { type: integer, format: int64 }
+    Position:
+      type: object
+      required: [height, index]
+      properties:
+        height: { type: integer, format: int64 }
+        index: { type: integer }
+    Hold:
+      type: object
+      required: [state, kind, id, from, to, amount, expires_ms, placed, as_of]
+      properties:
+        state: { type: string, enum: [open, posted, voided, expired] }
+        kind: { type: string }
+        id: { type: string, format: uuid }
+        from: { $ref: "#/components/schemas/Account" }
+        to: { $ref: "#/components/schemas/Account" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        expires_ms: { type: integer, format: int64 }
+        reference: { type: string }
+        placed: { $ref: "#/components/schemas/Position" }
+        ended: { $ref: "#/components/schemas/Position" }
+        as_of: { type: integer, format: int64 }
     Feed:
       type: object
       additionalProperties: true
@@ -590,6 +628,8 @@ components:
         bank: { type: string }
         state: { type: string, enum: [opening, writing, spare, superseded, halted, stopped] }
         quorum: { type: boolean, description: Whether a new certificate arrived recently enough to accept writes. }
+        can_pay: { type: boolean }
+        problem: { type: [string, "null"], description: "`no_quorum`, `bank_suspended`, `key_not_in_force` or `chain_stuck`." }
         epoch: { type: integer, format: int64 }
         height: { type: integer, format: int64 }
         indexed_batches: { type: integer, format: int64 }

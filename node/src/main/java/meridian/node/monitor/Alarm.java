@@ -21,6 +21,7 @@ public record Alarm(Code code, String detail) {
         NO_MARGIN,
         SEAT_UNFILLED,
         FENCED,
+        HEAP_TOO_SMALL,
         BANK_SUSPENDED,
         NO_KEY_IN_FORCE,
         BANK_BARRED,
@@ -41,6 +42,14 @@ public record Alarm(Code code, String detail) {
             alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
         seen.seats().alarm().ifPresent(detail -> alarms.add(new Alarm(Code.SEAT_UNFILLED, detail)));
         if (seen.ordering().fenced()) alarms.add(new Alarm(Code.FENCED, seen.name() + " waits for a new voting key"));
+        Totals totals = seen.totals();
+        long heap = Runtime.getRuntime().maxMemory() >> 20;
+        if (totals != null && totals.heapNeededMebibytes() > heap) {
+            alarms.add(new Alarm(
+                    Code.HEAP_TOO_SMALL,
+                    seen.name() + " has a heap of " + heap + " MiB, and the banks may grow the state until it needs "
+                            + totals.heapNeededMebibytes() + "; restart it"));
+        }
         // A node that is catching up passes through old rosters, whose troubles may be long over.
         if (seen.membership() != null && seen.catchup().current()) alarms.addAll(inState(seen.membership()));
         return List.copyOf(alarms);

@@ -41,6 +41,7 @@ public final class Monitor {
     private final Loop loop;
     private final Census census;
     private final Timeline timeline;
+    private final Totals.Watch totals;
 
     private volatile long lastCertificateNanos;
     private volatile LongConsumer latencyMillis = _ -> {};
@@ -49,7 +50,9 @@ public final class Monitor {
     private String loggedReason = "loading";
 
     /// Call before the replica starts.
-    public Monitor(Replica replica, Platform platform, TlsNetwork network) {
+    public Monitor(Replica replica, Platform platform, TlsNetwork network, int decimals) {
+        totals = new Totals.Watch(decimals);
+        replica.follower().listen(totals);
         this.replica = replica;
         this.network = network;
         loop = platform.loop("monitor");
@@ -90,6 +93,7 @@ public final class Monitor {
     public Observation observe() {
         FollowerStatus follower = replica.follower().status();
         return new Observation(
+                totals.latest(),
                 replica.follower().name(),
                 loop.wallMillis(),
                 TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - lastCertificateNanos),

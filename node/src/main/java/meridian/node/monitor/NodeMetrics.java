@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import meridian.node.platform.OpenFiles;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.json.Json;
@@ -30,6 +31,7 @@ public final class NodeMetrics {
         this.monitor = monitor;
         this.seen = monitor.observe();
         addProgress();
+        addTotals();
         addCommittee();
         addAudit();
         addAlarms();
@@ -82,6 +84,19 @@ public final class NodeMetrics {
         Timer latency =
                 metrics.latency("block.latency", "From a block's ledger time to its certificate here", Tags.empty());
         monitor.reportLatencyTo(millis -> latency.record(millis, TimeUnit.MILLISECONDS));
+    }
+
+    private void addTotals() {
+        totalGauge("ledger.supply", "All balances together, in minor units", Totals::supply);
+        totalGauge("ledger.fundings", "Issues and redemptions since the genesis", Totals::fundings);
+        totalGauge(
+                "heap.needed.bytes",
+                "For the largest state that banks can make",
+                all -> all.heapNeededMebibytes() << 20);
+    }
+
+    private void totalGauge(String name, String help, ToLongFunction<Totals> value) {
+        gauge(name, help, now -> now.totals() == null ? Double.NaN : (double) value.applyAsLong(now.totals()));
     }
 
     private void addCommittee() {

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 /// @param unreachable the transport's reason for each node that it cannot reach
 /// @param silent the nodes that have left a question unanswered
 /// @param voting the members whose heartbeats show that they vote, which only another voter hears
+/// @param totals null until a block has been executed
 public record Observation(
+        @Nullable Totals totals,
         String name,
         long wallMillis,
         long certificateAgeMillis,

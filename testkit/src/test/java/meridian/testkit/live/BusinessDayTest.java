@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.payment.BankGateway;
 import meridian.protocol.json.Json;
@@ -81,6 +83,8 @@ class BusinessDayTest {
                         .equals("0.00"));
         send("B02", payment("post_hold", CUSTOMER, SHOP, "5.00").put("hold", text(expiring, "id")), "unknown_hold");
 
+        assertFate("expired", text(expiring, "id"));
+
         long end = closeDay();
         assertEquals("40.00", cluster.balance(CUSTOMER));
         assertEquals("410.00", cluster.balance(SHOP));
@@ -89,8 +93,10 @@ class BusinessDayTest {
                         this::assertShopsStatements,
                         this::assertNetPositions,
                         () -> assertFeedsAgree(end),
-                        () -> assertPayeeGetsReceipt(sale))
+                        () -> assertPayeeGetsReceipt(sale),
+                        this::assertFundingIsLogged)
                 .parallel());
+        assertFatesOutliveTheGatewaysData();
     }
 
     private void openAndFund() throws Exception {
@@ -141,8 +147,62 @@ class BusinessDayTest {
             command("hold place " + PARTIES + " 60.00 --reference c0de --id " + id + " --until "
                     + Instant.ofEpochMilli(timeMs() + 600_000));
             send("B01", payment("transfer", CUSTOMER, SHOP, "40.01"), "insufficient_funds");
-            command("hold " + decision + " " + PARTIES + " 60.00 --hold " + id);
+            assertFate("open", "" + id);
+            command("hold " + decision + " " + PARTIES + " 60.00 --reference c0de --hold " + id);
+            assertFate(decision + "ed", "" + id);
         }
+    }
+
+    private void assertFate(String state, String id) throws Exception {
+        for (String bank : List.of("B01", "B02")) {
+            var reply = cluster.get(
+                    bank, "/v1/holds/" + id + "?payer_bank=B01&timeout_ms=60000&min_height=" + newestHeight());
+            assertEquals(state, reply.text("state"), reply::toString);
+        }
+    }
+
+    /// Of the two banks that know a hold, so that neither answers from before the other's last write.
+    private long newestHeight() throws Exception {
+        long height = 0;
+        for (String bank : List.of("B01", "B02"))
+            height = Math.max(
+                    height,
+                    cluster.get(bank, "/v1/ledger?timeout_ms=30000")
+                            .json()
+                            .path("as_of")
+                            .asLong());
+        return height;
+    }
+
+    /// The holds were placed before the gateway lost its data.
+    private void assertFatesOutliveTheGatewaysData() throws Exception {
+        List<String> holds = rows(cluster.run("feed B01").succeeded()).stream()
+                .filter(row -> row.get(2).equals("hold_placed"))
+                .map(row -> row.get(3))
+                .toList();
+        cluster.kill("gateway-1");
+        try (var files = Files.walk(dir.resolve("cluster/gateway-1/data"))) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
+        }
+        cluster.run("start gateway-1").succeeded();
+        var fates = new ArrayList<String>();
+        for (String id : holds) {
+            List<String> row =
+                    rows(cluster.run("hold show B01 " + id).succeeded()).getFirst();
+            fates.add(row.get(1) + " " + row.get(6));
+        }
+        assertEquals(List.of("voided c0de", "posted c0de", "expired "), fates);
+        assertEquals(
+                "unknown_hold",
+                cluster.get("B03", "/v1/holds/" + holds.getFirst() + "?payer_bank=B01")
+                        .text("error"));
+    }
+
+    private void assertFundingIsLogged() throws Exception {
+        var files = Cluster.open(dir.resolve("cluster"));
+        String log = Files.readString(files.logOf(files.node("core-7")));
+        assertTrue(log.contains("funding: 500.00 was issued to " + CUSTOMER + " under the reference 0102"), log);
+        assertTrue(log.contains("funding: 50.00 was redeemed from " + SHOP), log);
     }
 
     /// Returns the height at which the day ended.
