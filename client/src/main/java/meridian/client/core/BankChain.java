@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.core.ChainPages.Page;
 import meridian.client.core.GatewayStore.Marker;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
@@ -52,6 +53,7 @@ final class BankChain {
     private @Nullable Certificate<Commit> voucher;
     private long knownLength;
     private boolean headSeen;
+    private ChainHead shownHead = ChainHead.EMPTY;
     private int unindexedOperations;
     private boolean pulling;
     private long nextPullNanos;
@@ -82,6 +84,20 @@ final class BankChain {
     /// Whether it reaches a head that the ledger has shown.
     boolean isCurrent() {
         return headSeen && length() >= knownLength;
+    }
+
+    /// The last opening that is known to have been applied, or null until the ledger has shown a head.
+    @Nullable
+    Hash lastOpening() {
+        if (!headSeen) return null;
+        return shownHead.sequence() > length()
+                ? shownHead.opening()
+                : marker.head().opening();
+    }
+
+    /// Whether what is missing can be fetched while an opening is being certified.
+    boolean isNearlyCurrent() {
+        return headSeen && knownLength() - length() <= TAIL_BATCHES;
     }
 
     int unindexedOperations() {
@@ -120,6 +136,7 @@ final class BankChain {
         voucher = null;
         knownLength = 0;
         headSeen = false;
+        shownHead = ChainHead.EMPTY;
         unindexedOperations = 0;
         whenStored(environment.store().clear(), () -> {});
     }
@@ -135,6 +152,7 @@ final class BankChain {
         }
         headSeen = true;
         knownLength = Math.max(knownLength, sequence);
+        if (sequence > shownHead.sequence()) shownHead = state.head();
         listener.sawHead(state.head());
         listener.advanced();
     }

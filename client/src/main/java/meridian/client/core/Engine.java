@@ -47,6 +47,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private final Nodes nodes;
     private final Queries queries;
     private final Assembler assembler;
+    private final Spare spare;
+    private final Guests guests;
     private volatile GatewayStatus status;
 
     Engine(Environment environment, Signer signer, GatewayListener listener) {
@@ -64,7 +66,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         fitness = new Fitness(environment, certificates);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, fitness, queries, proven, this);
         assembler = new Assembler(loop, certificates, tenure::pushed);
-        reads = new Reads(environment, certificates, queries, tenure);
+        spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, this::readHead);
+        reads = new Reads(environment, certificates, queries, tenure, spare);
+        guests = new Guests(environment, tenure, fitness, reads);
         balances = new Balances(loop, certificates, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven);
         rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
@@ -89,6 +93,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     }
 
     private void receive(Peer.Node from, ClientMessage message) {
+        fitness.running();
         if (!budget.admits(from)) return;
         nodes.heard(from);
         long epoch = certificates.epochs().epoch();
@@ -113,14 +118,20 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
             }
             case ClientMessage.Unavailable(long id) -> queries.declined(from, id);
             case ClientMessage.Polled report -> floor.reported(from, report);
-            case ClientMessage.Submit _,
-                    ClientMessage.Subscribe _,
-                    ClientMessage.Query _,
-                    ClientMessage.Poll _,
-                    ClientMessage.Relay _,
-                    ClientMessage.Relayed _ -> {}
+            case ClientMessage.Relay relay -> read(from, relay);
+            case ClientMessage.Relayed receipt -> spare.receipt(from, receipt);
+            case ClientMessage.Submit _, ClientMessage.Subscribe _, ClientMessage.Query _, ClientMessage.Poll _ -> {}
         }
         return false;
+    }
+
+    private void read(Peer.Node carrier, ClientMessage.Relay relay) {
+        Roster roster = rosters.current();
+        if (!tenure.isLive() || !roster.hasBank(environment.bank())) return;
+        Letter letter = Letter.open(relay, certificates.epochs().domain(), roster.bank(environment.bank()));
+        if (letter == null) return;
+        if (letter.kind().isFromWriter()) spare.receive(carrier, letter);
+        else guests.receive(carrier, letter);
     }
 
     void connected(Peer.Node peer) {
@@ -156,12 +167,32 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     }
 
     @Override
+    public void lifeEnded() {
+        guests.lifeEnded();
+    }
+
+    @Override
+    public void opens() {
+        sendSubscribe(nodes.members());
+    }
+
+    @Override
+    public void advanced() {
+        spare.review();
+    }
+
+    @Override
+    public void forward(Submission submission) {
+        spare.forward(submission);
+    }
+
+    @Override
     public void stateChanged() {
+        spare.review();
         GatewayState state = tenure.state();
         if (state == status.state()) return;
         status = measure();
         LOG.log(Level.INFO, "the gateway of " + environment.bankName() + " is " + state.label());
-        if (state == GatewayState.OPENING) subscribe(nodes.members());
         listener.stateChanged(state);
     }
 
@@ -189,6 +220,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private void rosterChanged(Roster roster) {
         listener.rosterChanged(roster);
         nodes.update(roster, certificates.epochs().current());
+    }
+
+    private void readHead() {
+        rosters.poll();
     }
 
     private void afterCalls() {
@@ -223,7 +258,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     /// A gateway that does not write has no use for pushes, and learns all that it needs by polling.
     private void subscribe(List<Peer.Node> members) {
-        if (tenure.state() != GatewayState.OPENING && tenure.state() != GatewayState.WRITING) return;
+        if (tenure.opening() != null) sendSubscribe(members);
+    }
+
+    private void sendSubscribe(List<Peer.Node> members) {
         environment
                 .network()
                 .broadcast(
@@ -236,6 +274,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         balances.expire();
         floor.tick();
         tenure.tick();
+        spare.tick();
+        guests.tick();
         rosters.answerBarredCallers();
         status = measure();
     }
@@ -243,12 +283,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private void poll() {
         subscribe(nodes.members());
         Peer.Node gone = nodes.nextGone();
-        if (gone != null)
-            environment
-                    .network()
-                    .send(
-                            gone,
-                            new ClientMessage.Subscribe(certificates.epochs().epoch()));
+        if (gone != null) environment.network().send(gone, new ClientMessage.Poll(0));
+        spare.poll();
         rosters.poll();
         if (!floor.isKnown() && tenure.isLive()) {
             var _ = floor.confirm(loop.nanoTime() + POLL.toNanos());

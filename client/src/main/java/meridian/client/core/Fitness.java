@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Whether the bank can pay through this gateway, and how fresh the gateway's knowledge of that is.
 final class Fitness {
-    /// Several ticks. A gateway that misses them was frozen, and the other one may have taken over meanwhile.
+    /// Several ticks. A loop that does nothing at all for so long was frozen, and the other gateway may have taken
+    /// over.
     private static final long FROZEN_NANOS = 250_000_000;
 
     /// Enough to hear from the members again, and to fetch what the other gateway has paid.
@@ -18,14 +19,22 @@ final class Fitness {
     /// Longer than any change of leader or committee, or the queue of an overloaded ledger.
     private static final long STUCK_NANOS = 5_000_000_000L;
 
+    /// Longer than a change of leader takes.
+    private static final long STALLED_NANOS = 1_000_000_000;
+
+    /// Callers wait through an opening, so a takeover is no problem unless it takes longer.
+    private static final long TAKEOVER_NANOS = 1_000_000_000;
+
     private final Loop loop;
     private final int bank;
     private final long quorumTimeoutNanos;
     private final Certificates certificates;
     private @Nullable Roster proven;
+    private long ranNanos;
     private long tickNanos;
     private long wokenNanos;
     private long progressNanos;
+    private long servedNanos;
     private long chainLength;
 
     Fitness(Environment environment, Certificates certificates) {
@@ -33,8 +42,9 @@ final class Fitness {
         bank = environment.bank();
         quorumTimeoutNanos = environment.settings().quorumTimeout().toNanos();
         this.certificates = certificates;
-        tickNanos = progressNanos = loop.nanoTime();
+        ranNanos = tickNanos = progressNanos = loop.nanoTime();
         wokenNanos = tickNanos - LOOKING_NANOS;
+        servedNanos = tickNanos - TAKEOVER_NANOS;
     }
 
     /// A roster from a file may be years old, so only one that was proven in this life counts.
@@ -43,12 +53,12 @@ final class Fitness {
     }
 
     /// @param isWaiting something of the bank's chain is due: a batch in flight, or one that is still to be fetched
-    void tick(long length, boolean isWaiting) {
-        long now = loop.nanoTime();
-        if (now - tickNanos > FROZEN_NANOS) wokenNanos = now;
+    void tick(GatewayState state, long length, boolean isWaiting) {
+        long now = running();
         tickNanos = now;
         if (length != chainLength || !isWaiting || !hasQuorum()) progressNanos = now;
         chainLength = length;
+        if (state != GatewayState.OPENING) servedNanos = now;
     }
 
     boolean hasQuorum() {
@@ -57,8 +67,16 @@ final class Fitness {
 
     /// Whether it was frozen until a moment ago, so that what it knows may be old.
     boolean hasJustWoken() {
+        return running() - wokenNanos < LOOKING_NANOS;
+    }
+
+    /// Notes that the loop runs, so that one whose ticks are late because it is busy is not taken for frozen. Returns
+    /// the time.
+    long running() {
         long now = loop.nanoTime();
-        return now - tickNanos > FROZEN_NANOS || now - wokenNanos < LOOKING_NANOS;
+        if (now - ranNanos > FROZEN_NANOS) wokenNanos = now;
+        ranNanos = now;
+        return now;
     }
 
     /// Why the ledger takes no batch that this key signs, or null if it does.
@@ -73,6 +91,11 @@ final class Fitness {
         return tickNanos - progressNanos > STUCK_NANOS;
     }
 
+    /// Whether another gateway that sees the ledger go on might do better.
+    boolean isStalled() {
+        return !hasQuorum() || tickNanos - progressNanos > STALLED_NANOS;
+    }
+
     /// See [meridian.client.GatewayStatus#problem].
     String problem(GatewayState state, PublicKey paymentKey) {
         if (state == GatewayState.HALTED || state == GatewayState.STOPPED) return state.label();
@@ -80,6 +103,6 @@ final class Fitness {
         if (bar != null) return bar;
         if (!hasQuorum()) return Reasons.NO_QUORUM;
         if (isStuck()) return Reasons.CHAIN_STUCK;
-        return state == GatewayState.OPENING ? state.label() : "";
+        return state == GatewayState.OPENING && tickNanos - servedNanos >= TAKEOVER_NANOS ? state.label() : "";
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -11,7 +12,6 @@ import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Feed;
-import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
@@ -140,6 +140,14 @@ public final class Gateway implements Receiver {
         return read(minHeight, timeout, (floor, deadline) -> engine.reads.lookup(id, floor, deadline));
     }
 
+    /// What this gateway knows of an id without asking anyone. Empty proves nothing.
+    public CompletableFuture<Optional<Answer>> known(UUID id, Duration timeout) {
+        return call(
+                timeout,
+                deadline -> engine.reads.onceOpen(
+                        deadline, () -> completedFuture(Optional.ofNullable(engine.reads.find(id)))));
+    }
+
     /// Looks an id up, and proves its outcome if it has one.
     public CompletableFuture<ReceiptLookup> receipt(UUID id, long minHeight, Duration timeout) {
         return read(
@@ -211,7 +219,6 @@ public final class Gateway implements Receiver {
                 deadline -> engine.rosters.await(inForce, deadline).thenCompose(roster -> {
                     if (!inForce.test(roster)) throw new IllegalArgumentException("the key is not in force");
                     engine.tenure.useKey(signer);
-                    if (engine.tenure.state() == GatewayState.SPARE) return completedFuture(engine.status());
                     return engine.reads.onceOpen(deadline, () -> completedFuture(engine.status()));
                 }));
     }

@@ -45,6 +45,7 @@ final class Mail {
                         .sum();
             case ClientMessage.Reply(var _, var handovers, var _, Finding.Balance(var proofs))
             when handovers.isEmpty() -> (long) PROOF_BYTES * proofs.size();
+            case ClientMessage.Relay relay -> relay.letter().size();
             default -> message.encoded().length;
         };
     }

@@ -13,8 +13,6 @@ import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
-import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
@@ -39,9 +37,11 @@ final class Reads {
     private final Certificates certificates;
     private final Queries queries;
     private final Tenure tenure;
+    private final Spare spare;
     private final List<CompletableFuture<Boolean>> paused = new ArrayList<>();
 
-    Reads(Environment environment, Certificates certificates, Queries queries, Tenure tenure) {
+    Reads(Environment environment, Certificates certificates, Queries queries, Tenure tenure, Spare spare) {
+        this.spare = spare;
         this.bank = environment.bank();
         this.loop = environment.loop();
         this.certificates = certificates;
@@ -90,21 +90,25 @@ final class Reads {
     }
 
     /// An outcome never changes, so the index answers for it. "Unused" needs a certified head with no batch unknown
-    /// here.
+    /// here, and only the writer knows what is on its way.
     CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos) {
         Answer known = find(id);
         if (known != null && certificates.height() >= minHeight) {
             return completedFuture(new Lookup(known, certificates.height()));
+        }
+        Supplier<CompletableFuture<Lookup>> again = () -> lookup(id, minHeight, deadlineNanos);
+        if (known == null && tenure.seeksWriter() && !tenure.isOpening()) {
+            return spare.lookUp(id, floor(minHeight), deadlineNanos)
+                    .thenCompose(found -> found != null
+                            ? completedFuture(found)
+                            : later(deadlineNanos, "the bank's writer did not answer", again));
         }
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Answer answer = find(id);
             if (answer != null) return completedFuture(new Lookup(answer, certificates.height()));
             long asOf = head.anchor.commit().height();
             if (tenure.knowsAllUpTo(head.proof.state().head())) return completedFuture(new Lookup(null, asOf));
-            if (tenure.state() == GatewayState.SUPERSEDED || tenure.state() == GatewayState.SPARE) {
-                return completedFuture(new Lookup(Answer.uncertified(Status.PENDING, Reasons.NOT_THE_WRITER), asOf));
-            }
-            return later(deadlineNanos, "the gateway is behind its chain", () -> lookup(id, minHeight, deadlineNanos));
+            return later(deadlineNanos, "the gateway is behind its chain", again);
         });
     }
 
@@ -135,7 +139,8 @@ final class Reads {
         woken.forEach(pause -> pause.complete(true));
     }
 
-    private @Nullable Answer find(UUID id) {
+    @Nullable
+    Answer find(UUID id) {
         return tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits());
     }
 

@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answers;
 import meridian.client.Status;
@@ -93,12 +94,23 @@ final class Submission implements Answers {
         return unanswered == 0;
     }
 
+    BitSet answered() {
+        var answered = new BitSet();
+        for (int position = 0; unanswered < size() && position < size(); position++)
+            answered.set(position, isAnswered(position));
+        return answered;
+    }
+
     void certify(int position, Outcome outcome, long height, int index, boolean replayed) {
+        certify(position, Status.of(outcome), outcome.reason(), height, index, replayed);
+    }
+
+    void certify(int position, Status status, String reason, long height, int index, boolean replayed) {
         if (isAnswered(position)) return;
         heights[position] = height;
         indexes[position] = index;
         replays[position] = replayed;
-        answer(position, Status.of(outcome), outcome.reason());
+        answer(position, status, reason);
     }
 
     /// The first answer for a position stands.

@@ -19,6 +19,8 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
@@ -31,11 +33,26 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It writes only while the last opening on the chain is its own and the index holds everything before that. Every
 /// later batch on the chain is then one that it signed, so it knows every id.
+///
+/// An opening names the one before it, so of two gateways that would follow the same writer, one does. The other gives
+/// way, unless it was told to take over.
 final class Tenure implements BankChain.Listener {
     private static final System.Logger LOG = System.getLogger(Tenure.class.getName());
 
     interface Listener {
+        /// Comes before the state changes.
+        void lifeEnded();
+
         void stateChanged();
+
+        /// An opening is about to be sent.
+        void opens();
+
+        /// More of the chain is known.
+        void advanced();
+
+        /// A submission for whichever gateway writes.
+        void forward(Submission submission);
 
         void forked(Certificate<Commit> one, Certificate<Commit> other);
 
@@ -43,6 +60,7 @@ final class Tenure implements BankChain.Listener {
     }
 
     private final Environment environment;
+    private final SigningDomain domain;
     private final Inbox inbox;
     private final Nodes nodes;
     private final Certificates certificates;
@@ -59,6 +77,7 @@ final class Tenure implements BankChain.Listener {
     private GatewayState state;
     private Outbox outbox;
     private @Nullable Hash opening;
+    private boolean insists;
     private boolean sawAnotherWriter;
 
     Tenure(
@@ -72,6 +91,7 @@ final class Tenure implements BankChain.Listener {
             ProvenBatches proven,
             Listener listener) {
         this.environment = environment;
+        this.domain = environment.genesis().domain(environment.scheme());
         this.signer = signer;
         this.inbox = inbox;
         this.nodes = nodes;
@@ -79,7 +99,7 @@ final class Tenure implements BankChain.Listener {
         this.proven = proven;
         this.listener = listener;
         this.fitness = fitness;
-        writes = new Writes(environment, this, fitness);
+        writes = new Writes(environment, this, fitness, listener::forward);
         chain = new BankChain(environment, queries, this);
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
@@ -109,6 +129,21 @@ final class Tenure implements BankChain.Listener {
         return writes;
     }
 
+    /// This life's, once it has been sent.
+    @Nullable
+    Hash opening() {
+        return opening;
+    }
+
+    /// Whether it leaves the writing to another gateway, if there is one.
+    boolean seeksWriter() {
+        return state == SPARE || state == SUPERSEDED || (state == OPENING && opening == null && !insists);
+    }
+
+    ClientMessage.Relay sign(Letter letter) {
+        return letter.signed(domain, signer);
+    }
+
     /// Whether the ledger has shown another gateway's work, which this one has yet to fetch.
     boolean mayBeSuperseded() {
         return sawAnotherWriter;
@@ -136,25 +171,46 @@ final class Tenure implements BankChain.Listener {
 
     /// Begins a new life. A writer does so too: its opening voids that of any takeover which was given up half done.
     void takeOver() {
-        if (isLive() && state != OPENING) reopen();
+        if (!isLive()) return;
+        if (state != OPENING) enter(OPENING, true);
+        insists = true;
+        advanced();
+    }
+
+    /// Takes over from a writer that has failed, and says whether it was ready to.
+    boolean succeed(Hash failedOpening) {
+        boolean isReady =
+                chain.isNearlyCurrent() && chain.marker().head().opening().equals(failedOpening);
+        if (!isReady || nodes.areMembersConnecting() || fitness.barTo(signer.key()) != null) return false;
+        if (state != OPENING) enter(OPENING, false);
+        open();
+        return true;
+    }
+
+    /// A writer has answered, and takes this gateway's calls on a new line.
+    void foundWriter() {
+        if (!seeksWriter()) return;
+        if (state == OPENING) enter(SPARE, false);
+        writes.readmitWaiting();
     }
 
     /// A writer begins a new life, which settles every batch of the old key. Its callers keep waiting.
     void useKey(Signer next) {
         if (next.key().equals(signer.key())) return;
         signer = next;
-        if (state == OPENING || state == WRITING) reopen();
+        if (state == OPENING || state == WRITING) enter(OPENING, !seeksWriter());
+        if (isLive()) advanced();
     }
 
     void end(GatewayState last) {
         if (state == last || state == GatewayState.STOPPED) return;
-        enter(last);
+        enter(last, false);
         writes.callers().leaveAllPending(Reasons.STOPPED);
     }
 
     /// Starts afresh once a halt is lifted.
     void resume() {
-        if (state == GatewayState.HALTED) enter(environment.settings().spare() ? SPARE : OPENING);
+        if (state == GatewayState.HALTED) enter(environment.settings().spare() ? SPARE : OPENING, false);
     }
 
     void tick() {
@@ -165,7 +221,7 @@ final class Tenure implements BankChain.Listener {
         if (state != WRITING || outbox.oldest() == null) chain.catchUp();
         outbox.ids().trim();
         writes.tick();
-        fitness.tick(chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
+        fitness.tick(state, chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
     }
 
     /// These members have just connected, or joined the committee.
@@ -214,9 +270,9 @@ final class Tenure implements BankChain.Listener {
         chain.append(link, certificate, false, () -> {});
         boolean isOpening = link.batch().header().isOpening();
         boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
-        if (oursApplied && isOpening) supersede();
         // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
-        else if (oursApplied || (opening != null && isOpening)) enter(OPENING);
+        if (opening != null && isOpening && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
+        else if (oursApplied || (opening != null && isOpening)) enter(OPENING, true);
     }
 
     @Override
@@ -227,6 +283,7 @@ final class Tenure implements BankChain.Listener {
     @Override
     public void advanced() {
         openIfReady();
+        listener.advanced();
         outbox.flush();
     }
 
@@ -246,14 +303,18 @@ final class Tenure implements BankChain.Listener {
         }
         LOG.log(Level.WARNING, environment.bankName() + " rebuilds its index of ids: " + cause.getMessage());
         chain.clear();
-        if (state == WRITING || state == OPENING) enter(OPENING);
+        if (state == WRITING || state == OPENING) enter(OPENING, state == OPENING && insists);
     }
 
     /// Members take a bank whose batches reach only some of them for a cheat, so it waits for those still connecting.
     private void openIfReady() {
-        if (state == OPENING && opening == null && chain.isCurrent() && !nodes.areMembersConnecting()) {
-            opening = outbox.open(chain.marker().head().opening());
-        }
+        if (state == OPENING && insists && opening == null && chain.isCurrent() && !nodes.areMembersConnecting())
+            open();
+    }
+
+    private void open() {
+        listener.opens();
+        opening = outbox.open(chain.marker().head().opening());
     }
 
     /// Moves certified batches from the outbox to the chain, in order. Their callers have been answered already.
@@ -282,19 +343,18 @@ final class Tenure implements BankChain.Listener {
         writes.readmitWaiting();
     }
 
-    private void supersede() {
-        enter(SUPERSEDED);
+    private void giveWay(GatewayState next) {
+        enter(next, false);
         retired.clear();
         writes.readmitWaiting();
     }
 
-    private void reopen() {
-        enter(OPENING);
-        advanced();
-    }
-
     /// Ends the present life.
-    private void enter(GatewayState next) {
+    ///
+    /// @param insisting the next opens whether or not another gateway writes
+    private void enter(GatewayState next, boolean insisting) {
+        listener.lifeEnded();
+        insists = insisting;
         retired.putAll(outbox.abandon());
         outbox = new Outbox(environment, inbox, nodes, signer);
         writes.lifeEnded();

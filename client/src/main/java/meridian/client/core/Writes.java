@@ -5,13 +5,14 @@ import static meridian.client.GatewayState.WRITING;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.core.Admission.Denial;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import org.jspecify.annotations.Nullable;
 
-/// What becomes of each submission: it is admitted, waits, or is turned away.
+/// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
 ///
 /// A refusal says that this attempt was never sent. It also tells the caller that the gateway knows of no other, so one
 /// whose knowledge may be old says `pending` in its place.
@@ -25,10 +26,12 @@ final class Writes {
     private final Environment environment;
     private final Tenure tenure;
     private final Fitness fitness;
+    private final Consumer<Submission> forward;
     private final Callers callers;
     private Turns turns = new Turns();
 
-    Writes(Environment environment, Tenure tenure, Fitness fitness) {
+    Writes(Environment environment, Tenure tenure, Fitness fitness, Consumer<Submission> forward) {
+        this.forward = forward;
         this.environment = environment;
         this.tenure = tenure;
         this.fitness = fitness;
@@ -41,6 +44,7 @@ final class Writes {
 
     /// Takes a caller's operations. They are signed at the next [Outbox#flush].
     void submit(Submission submission) {
+        fitness.running();
         if (tenure.isLive() && isAdmitting()) admit(submission);
         int limit = environment.settings().maxQueuedOperations() + (isAdmitting() ? WAITING_BEYOND_QUEUE : 0);
         if (!tenure.isLive()) callers.leavePending(submission, Reasons.STOPPED);
@@ -77,10 +81,20 @@ final class Writes {
     void stillBarred(List<Submission> submissions) {
         String bar = bar();
         if (bar == null || !tenure.isLive()) return;
-        Denial denial = new Denial(tenure.state() == WRITING ? Status.REFUSED : Status.PENDING, bar);
         for (Submission submission : submissions) {
+            boolean knowsEveryId = tenure.state() == WRITING && !tenure.mayBeSuperseded();
+            Denial denial = new Denial(knowsEveryId ? Status.REFUSED : Status.PENDING, bar);
+            turns.takeWaiting().forEach(early -> callers.leavePending(early, bar));
             lookUp(submission, denial);
             callers.leavePending(submission, bar);
+        }
+    }
+
+    /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
+    void answerWithoutWriter() {
+        for (Submission submission : callers.waiting()) {
+            lookUp(submission, Denial.NOT_THE_WRITER);
+            callers.leavePending(submission, Reasons.NOT_THE_WRITER);
         }
     }
 
@@ -100,6 +114,10 @@ final class Writes {
 
     /// Admits a submission, and then those that waited for their turn behind it.
     private void admit(Submission submission) {
+        if (tenure.state() != WRITING) {
+            forward.accept(submission);
+            return;
+        }
         List<Submission> next = admitInTurn(submission);
         if (next.isEmpty()) return;
         var due = new ArrayDeque<>(next);
@@ -115,6 +133,7 @@ final class Writes {
         Denial denial = denial();
         boolean isItsTurn = turns.hasCome(submission);
         if (denial != null) turnAwayThoseOutOfTurn(denial);
+        if (tenure.state() != WRITING) return List.of();
         if (!isItsTurn && denial == null) turns.await(submission);
         else if (lookUp(submission, denial) && isItsTurn) return turns.passed(submission);
         return List.of();
@@ -123,6 +142,7 @@ final class Writes {
     /// They came earlier and may hold the same ids, which must not be signed after a refusal.
     private void turnAwayThoseOutOfTurn(Denial denial) {
         for (Submission early : turns.takeWaiting()) {
+            if (tenure.state() != WRITING) return;
             lookUp(early, denial);
             callers.update(early);
         }
@@ -135,13 +155,11 @@ final class Writes {
             return true;
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);
-            if (tenure.state() != OPENING) submission.leaveRestPending(Reasons.NOT_THE_WRITER);
             return false;
         }
     }
 
     private @Nullable Denial denial() {
-        if (tenure.state() != WRITING) return Denial.NOT_THE_WRITER;
         Outbox outbox = tenure.outbox();
         int backlog = outbox.queuedOperations() + tenure.chain().unindexedOperations() / INDEX_SLACK;
         boolean isFull = backlog >= environment.settings().maxQueuedOperations() || outbox.isBackedUp();

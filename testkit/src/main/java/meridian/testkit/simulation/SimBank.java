@@ -85,6 +85,10 @@ public final class SimBank {
 
     /// Sends operations in one call.
     public List<Payment> submit(List<? extends Operation> operations) {
+        return submitAt(gateway, operations);
+    }
+
+    public List<Payment> submitAt(SimGateway chosen, List<? extends Operation> operations) {
         var payments = new ArrayList<Payment>();
         var group = new ArrayList<Payment>();
         for (Operation operation : operations) {
@@ -92,7 +96,7 @@ public final class SimBank {
             payments.add(group.getLast());
             if (!(operation instanceof Operation.Transfer transfer && transfer.linked())) group = new ArrayList<>();
         }
-        gateway.submit(payments);
+        chosen.submit(payments);
         return payments;
     }
 

@@ -250,9 +250,11 @@ class GatewayLivesTest {
         consortium.await("the takeover", () -> old.core().status().state() == GatewayState.SUPERSEDED);
         Payment viaSpare = consortium.awaitCertificate(alice.pay(bob, 10));
 
-        var unknown = old.lookup(bank.newId(), 0);
-        consortium.await("the lookup", unknown::isDone);
-        assertEquals(Status.PENDING, requireNonNull(unknown.join().answer()).status());
+        var stall = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+        var open = old.lookup(alice.pay(bob, 1).operation().id(), 0);
+        consortium.await("the lookup", open::isDone);
+        assertEquals(Status.PENDING, requireNonNull(open.join().answer()).status());
+        stall.end();
 
         bank.switchTo(old);
         consortium.awaitService();

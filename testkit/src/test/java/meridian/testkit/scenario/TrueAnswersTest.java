@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -103,7 +102,8 @@ class TrueAnswersTest {
         writer.resume();
         Answer answer = await(writer.submit(paid.operation(), null, ofSeconds(3)));
 
-        assertNotEquals(Status.REFUSED, answer.status());
+        assertEquals(Status.APPLIED, answer.status());
+        assertTrue(answer.replayed());
     }
 
     @Test

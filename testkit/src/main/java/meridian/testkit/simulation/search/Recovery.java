@@ -6,10 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import meridian.client.GatewayState;
 import meridian.protocol.committee.Committee;
@@ -41,7 +39,6 @@ final class Recovery {
     private final Stage stage;
     private final Consortium consortium;
     private final List<SimNode> healed = new ArrayList<>();
-    private final Set<SimBank> tookOverAgain = new HashSet<>();
     private final Map<SimNode, Interference> cuts = new HashMap<>();
 
     Recovery(Stage stage) {
@@ -58,8 +55,8 @@ final class Recovery {
                 .network()
                 .setWeather(
                         Weather.CALM.withDelay(consortium.network().weather().betweenSites(), Weather.CALM.jitter()));
-        consortium.banks().forEach(this::healGateway);
-        keepWriting();
+        consortium.banks().forEach(bank -> revive(bank.gateway()));
+        requireNoWriterStandsDownAlone();
         healQuorum();
         consortium.nodes().stream().filter(node -> !healed.contains(node)).forEach(this::takeOut);
         Duration slowest = Duration.ZERO;
@@ -185,24 +182,14 @@ final class Recovery {
         revive(node);
     }
 
-    private void healGateway(SimBank bank) {
-        bank.gateways().stream()
-                .filter(gateway -> !gateway.equals(bank.gateway()))
-                .forEach(Host::kill);
-        revive(bank.gateway());
-    }
-
-    /// The last opening of a rival gateway may still arrive, and the bank's operator then takes over again. The
-    /// rival is dead by then, so that is the only excuse for a writer that stands down, and it serves once.
-    private void keepWriting() {
+    /// A bank's other gateway stays as the faults left it, and no operator helps.
+    private void requireNoWriterStandsDownAlone() {
         for (SimBank bank : consortium.banks()) {
-            if (bank.gateway().core().status().state() != GatewayState.SUPERSEDED) continue;
             Promise.PROGRESS.require(
-                    bank.gateways().size() > 1 && tookOverAgain.add(bank),
+                    bank.gateways().size() > 1 || bank.gateway().core().status().state() != GatewayState.SUPERSEDED,
                     () -> bank.gateway() + " stood down though it has no rival");
-            bank.switchTo(bank.gateway());
         }
-        consortium.after(RETRY_PAUSE, this::keepWriting);
+        consortium.after(RETRY_PAUSE, this::requireNoWriterStandsDownAlone);
     }
 
     /// The limit on fresh voting keys lifts with ledger time, which wrong clocks may hold still or have run ahead.

@@ -1,0 +1,100 @@
+package meridian.client.core;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
+import org.jspecify.annotations.Nullable;
+
+/// Judges whether the writer has failed. That needs proof that the fault is not this gateway's own: a quorum of members
+/// has passed a probe on, and no reply has come. So a gateway that was cut off or frozen deposes nobody when it
+/// returns.
+///
+/// A wrong verdict costs one opening, and never an answer's truth.
+final class Failover {
+    /// A reply travels twice as far as a receipt.
+    private static final int RECEIPT_TIMES = 3;
+
+    /// Takeovers that follow each other sooner than this double the patience.
+    private static final long CALM_NANOS = 5_000_000_000L;
+
+    /// After an outage the writer needs up to a second to send its batches again.
+    private static final long STALL_NANOS = 1_500_000_000;
+
+    private static final class Probe {
+        final long serial;
+        final Set<Peer.Node> receipts = new HashSet<>();
+        long sentNanos;
+        int withoutWriter;
+        long quorumAfterNanos = -1;
+
+        Probe(long serial, long sentNanos) {
+            this.serial = serial;
+            this.sentNanos = sentNanos;
+        }
+    }
+
+    private final Backoff patience = new Backoff(Duration.ofMillis(100), Duration.ofMillis(1600));
+    private long patienceNanos = patience.failed();
+    private boolean isCalm = true;
+    private long takeoverNanos;
+    private @Nullable Probe unanswered;
+    private boolean knowsOfNoWriter;
+    private boolean isStalled;
+    private long stalledNanos;
+
+    /// The oldest probe that reached a quorum is the one to wait for.
+    void probed(long serial, long nowNanos) {
+        if (unanswered == null || unanswered.quorumAfterNanos < 0) unanswered = new Probe(serial, nowNanos);
+    }
+
+    void receipt(Peer.Node member, long serial, boolean toWriter, Committee committee, long nowNanos) {
+        Probe probe = unanswered;
+        if (probe == null || probe.serial != serial || committee.seatOf(member.name()) == Committee.NO_SEAT) return;
+        if (!probe.receipts.add(member)) return;
+        if (probe.receipts.size() == committee.quorum()) probe.quorumAfterNanos = nowNanos - probe.sentNanos;
+        if (!toWriter && ++probe.withoutWriter == committee.quorum()) knowsOfNoWriter = true;
+    }
+
+    /// The writer has had the letter with this serial.
+    ///
+    /// @param stalled the writer cannot get its batches certified, though this gateway sees the ledger go on
+    void replied(long serial, boolean stalled, long nowNanos) {
+        if (unanswered != null && serial >= unanswered.serial) unanswered = null;
+        knowsOfNoWriter = false;
+        if (stalled && !isStalled) stalledNanos = nowNanos;
+        isStalled = stalled;
+    }
+
+    /// This gateway did not run for so long, and a reply may be waiting for it.
+    void excuse(long nanos) {
+        if (unanswered != null && unanswered.quorumAfterNanos >= 0) unanswered.sentNanos += nanos;
+    }
+
+    /// What was learnt so far is about another writer, or too old.
+    void forget() {
+        unanswered = null;
+        knowsOfNoWriter = false;
+        isStalled = false;
+    }
+
+    boolean hasWriterFailed(long nowNanos) {
+        if (!isCalm && nowNanos - takeoverNanos > CALM_NANOS) {
+            isCalm = true;
+            patience.reset();
+            patienceNanos = patience.failed();
+        }
+        if (isStalled && nowNanos - stalledNanos > STALL_NANOS + patienceNanos) return true;
+        if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
+        if (knowsOfNoWriter && isCalm) return true;
+        return nowNanos - unanswered.sentNanos >= Math.max(patienceNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
+    }
+
+    void tookOver(long nowNanos) {
+        forget();
+        isCalm = false;
+        takeoverNanos = nowNanos;
+        patienceNanos = patience.failed();
+    }
+}

@@ -1,0 +1,149 @@
+package meridian.client.core;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.Lookup;
+import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/// The calls that a spare has handed to its bank's writer, or is about to. A submission goes once on each [Line], so a
+/// refusal that comes back speaks for every copy: those on earlier lines are known to the writer, or void.
+final class Forwards {
+    private static final int MAX_LOOKUPS = 65_536;
+
+    private record Wanted(long deadlineNanos, CompletableFuture<@Nullable Lookup> future) {}
+
+    private final Loop loop;
+    private final Floor floor;
+    private final Callers callers;
+    private final SequencedSet<Submission> unsent = new LinkedHashSet<>();
+    private final Map<Long, Submission> sent = new HashMap<>();
+    private final Set<Submission> onTheLine = new HashSet<>();
+    private final Map<Long, Wanted> lookups = new LinkedHashMap<>();
+    private @Nullable Line line;
+    private long nextNumber;
+
+    Forwards(Loop loop, Floor floor, Callers callers) {
+        this.loop = loop;
+        this.floor = floor;
+        this.callers = callers;
+    }
+
+    /// Forgets the calls on the last line. Their callers still wait, and must be given to [#submit] again.
+    void use(@Nullable Line next) {
+        line = next;
+        unsent.clear();
+        sent.clear();
+        onTheLine.clear();
+        var dropped = List.copyOf(lookups.values());
+        lookups.clear();
+        dropped.forEach(wanted -> wanted.future.complete(null));
+    }
+
+    boolean hasLookups() {
+        return !lookups.isEmpty();
+    }
+
+    void submit(Submission submission) {
+        if (line == null || onTheLine.contains(submission)) return;
+        unsent.add(submission);
+        sendMore();
+    }
+
+    /// Completes with null if it must be tried again.
+    CompletableFuture<@Nullable Lookup> lookUp(UUID id, long minHeight, long deadlineNanos) {
+        var wanted = new Wanted(deadlineNanos, new CompletableFuture<>());
+        if (lookups.size() >= MAX_LOOKUPS || (line != null && !line.hasRoom())) {
+            wanted.future.complete(null);
+            return wanted.future;
+        }
+        long number = nextNumber++;
+        lookups.put(number, wanted);
+        if (line != null) line.send(Errand.encode(new Errand.Find(number, leftUntil(deadlineNanos), id, minHeight)));
+        return wanted.future;
+    }
+
+    void receive(Line.Frame frame) {
+        Line current = line;
+        if (current == null) return;
+        for (byte[] message : current.receive(frame)) {
+            switch (Errand.decode(message)) {
+                case Errand.Submitted submitted -> answer(submitted);
+                case Errand.Found(long number, var lookup) -> {
+                    if (lookup != null) floor.returned(lookup.asOf());
+                    Wanted wanted = lookups.remove(number);
+                    if (wanted != null) wanted.future.complete(lookup);
+                }
+                case Errand.Submit _, Errand.Find _ -> {}
+            }
+        }
+        sendMore();
+    }
+
+    void expire() {
+        unsent.removeIf(Submission::isAnswered);
+        long now = loop.nanoTime();
+        var late = lookups.values().stream()
+                .filter(wanted -> wanted.deadlineNanos - now <= 0)
+                .toList();
+        if (late.isEmpty()) return;
+        lookups.values().removeIf(wanted -> wanted.deadlineNanos - now <= 0);
+        late.forEach(wanted -> wanted.future.complete(null));
+    }
+
+    private void sendMore() {
+        while (line != null && line.hasRoom() && !unsent.isEmpty()) {
+            Submission next = unsent.removeFirst();
+            if (next.isAnswered()) continue;
+            long number = nextNumber++;
+            sent.put(number, next);
+            onTheLine.add(next);
+            var operations = new Bytes(next.operations());
+            long leftNanos = leftUntil(next.deadlineNanos());
+            line.send(Errand.encode(new Errand.Submit(number, leftNanos, next.turn(), next.answered(), operations)));
+        }
+    }
+
+    private void answer(Errand.Submitted submitted) {
+        Submission submission = sent.remove(submitted.number());
+        if (submission == null) return;
+        onTheLine.remove(submission);
+        int position = 0;
+        for (Errand.Run run : submitted.runs()) {
+            Answer first = run.first();
+            floor.returned(first.height());
+            for (int i = 0; i < run.length(); i++) tell(submission, position++, first, i);
+        }
+        callers.update(submission);
+    }
+
+    /// The writer has told an outcome once it is sent, so one that comes too late for its caller is untold here.
+    private void tell(Submission submission, int position, Answer first, int offset) {
+        if (!first.status().isCertified()) {
+            submission.answer(position, first.status(), first.reason());
+            return;
+        }
+        int index = first.index() + offset;
+        if (!submission.isAnswered(position)) {
+            boolean replayed = first.replayed() && !callers.untold().take(first.height(), index);
+            submission.certify(position, first.status(), first.reason(), first.height(), index, replayed);
+        } else if (!first.replayed()) {
+            callers.untold().add(first.height(), index, BitSet.valueOf(new long[] {1}));
+        }
+    }
+
+    private long leftUntil(long deadlineNanos) {
+        return Math.max(0, deadlineNanos - loop.nanoTime());
+    }
+}

@@ -1,0 +1,151 @@
+package meridian.client.core;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import meridian.client.Reasons;
+import meridian.client.Status;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// The writer's ends of the lines from its bank's other gateways. Their calls are treated like its own callers', but
+/// end with the life that took them: the spare then turns to whichever gateway writes next.
+final class Guests {
+    private static final int MAX_GUESTS = 16;
+
+    /// A spare probes twice a second.
+    private static final long GONE_NANOS = 10_000_000_000L;
+
+    private final Environment environment;
+    private final Loop loop;
+    private final Tenure tenure;
+    private final Fitness fitness;
+    private final Reads reads;
+    private final Map<Long, Guest> bySpare = new HashMap<>();
+
+    Guests(Environment environment, Tenure tenure, Fitness fitness, Reads reads) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.tenure = tenure;
+        this.fitness = fitness;
+        this.reads = reads;
+    }
+
+    void receive(Peer.Node carrier, Letter letter) {
+        if (!letter.opening().equals(tenure.opening())) return;
+        Guest guest = bySpare.get(letter.spare());
+        if (guest == null) {
+            if (bySpare.size() >= MAX_GUESTS) return;
+            guest = new Guest(letter, carrier);
+            bySpare.put(letter.spare(), guest);
+        }
+        guest.receive(carrier, letter);
+    }
+
+    void tick() {
+        long now = loop.nanoTime();
+        for (Guest guest : List.copyOf(bySpare.values())) {
+            if (now - guest.heardNanos > GONE_NANOS) guest.close();
+        }
+    }
+
+    void lifeEnded() {
+        List.copyOf(bySpare.values()).forEach(Guest::close);
+    }
+
+    private final class Guest {
+        final Hash opening;
+        final long spare;
+        final long number = environment.random().nextLong() | 1;
+        final Line line = new Line(loop, this::carry);
+        final Set<Submission> waiting = new LinkedHashSet<>();
+        final Set<Peer.Node> repliedThrough = new HashSet<>();
+        Peer.Node route;
+        long serial;
+        long probed;
+        long heardNanos = loop.nanoTime();
+        ClientMessage.@Nullable Relay reply;
+        boolean isClosed;
+
+        Guest(Letter first, Peer.Node carrier) {
+            opening = first.opening();
+            spare = first.spare();
+            route = carrier;
+        }
+
+        void receive(Peer.Node carrier, Letter letter) {
+            if (letter.serial() > serial) {
+                serial = letter.serial();
+                heardNanos = loop.nanoTime();
+                if (letter.kind() == Letter.Kind.FORWARD) route = carrier;
+            }
+            if (letter.line() == number) {
+                for (byte[] message : line.receive(letter.frame())) {
+                    if (!isClosed) run(Errand.decode(message));
+                }
+                tenure.outbox().flush();
+            }
+            if (letter.kind() == Letter.Kind.PROBE && !isClosed) replyToProbe(carrier, letter.serial());
+        }
+
+        /// The spare takes the member whose copy comes first as its route.
+        private void replyToProbe(Peer.Node carrier, long probe) {
+            if (probe > probed) {
+                probed = probe;
+                repliedThrough.clear();
+                reply = signed(line.repeat());
+            }
+            if (reply != null && probe == probed && repliedThrough.add(carrier))
+                environment.network().send(carrier, reply);
+        }
+
+        private void run(Errand errand) {
+            switch (errand) {
+                case Errand.Submit submit -> submit(submit);
+                case Errand.Find find -> {
+                    var _ = reads.lookup(find.id(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
+                            .whenComplete((lookup, _) -> answer(new Errand.Found(find.number(), lookup)));
+                }
+                case Errand.Submitted _, Errand.Found _ -> {}
+            }
+        }
+
+        private void submit(Errand.Submit errand) {
+            var submission =
+                    Submission.of(errand.operations().array(), errand.turn(), loop.nanoTime() + errand.timeoutNanos());
+            errand.answered().stream().forEach(position -> submission.answer(position, Status.PENDING, ""));
+            waiting.add(submission);
+            var _ = submission.future().thenAccept(answers -> {
+                waiting.remove(submission);
+                answer(Errand.Submitted.of(errand.number(), answers));
+            });
+            tenure.writes().submit(submission);
+        }
+
+        private void answer(Errand errand) {
+            if (!isClosed) line.send(Errand.encode(errand));
+        }
+
+        private void carry(Line.Frame frame) {
+            if (!isClosed) environment.network().send(route, signed(frame));
+        }
+
+        private ClientMessage.Relay signed(Line.Frame frame) {
+            var kind = fitness.isStalled() ? Letter.Kind.STALLED : Letter.Kind.REPLY;
+            return tenure.sign(new Letter(kind, opening, spare, number, serial, frame));
+        }
+
+        void close() {
+            isClosed = true;
+            bySpare.remove(spare);
+            for (Submission submission : List.copyOf(waiting))
+                tenure.writes().callers().leavePending(submission, Reasons.NOT_THE_WRITER);
+        }
+    }
+}

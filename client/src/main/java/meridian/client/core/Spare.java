@@ -1,0 +1,226 @@
+package meridian.client.core;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Lookup;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// What a gateway does while it does not write: it keeps a line to the writer, forwards calls on it, and takes over if
+/// the writer fails while a caller waits. Without a caller it never does, so two gateways have nothing to fight over.
+///
+/// A gateway that starts looks for a writer in the same way, and opens only if it finds none.
+final class Spare {
+    private static final long WATCH_NANOS = 10_000_000;
+
+    /// More than a round trip through a member in another site, with a delayed acknowledgement.
+    private static final long OVERDUE_NANOS = 60_000_000;
+
+    /// Without a quorum nobody can take over, so callers are told after this much silence.
+    private static final long UNREACHABLE_NANOS = 500_000_000;
+
+    private final Environment environment;
+    private final Loop loop;
+    private final Certificates certificates;
+    private final Nodes nodes;
+    private final Fitness fitness;
+    private final Tenure tenure;
+    private final Runnable readHead;
+    private final Forwards forwards;
+    private final Failover failover = new Failover();
+    private final Backoff probing = new Backoff(Duration.ofNanos(OVERDUE_NANOS), Duration.ofMillis(500));
+    private final Set<Peer.Node> badRoutes = new HashSet<>();
+    private @Nullable Hash opening;
+    private long identity;
+    private long lineNumber;
+    private @Nullable Line line;
+    private Peer.@Nullable Node route;
+    private long serial;
+    private long echoed;
+    private long lastProbe;
+    private boolean isRouteOpen;
+    private long heardNanos;
+    private long nextProbeNanos;
+    private long watchedNanos;
+    private long neededNanos;
+    private boolean watching;
+
+    /// `readHead` shows soon whether another opening has been applied
+    Spare(
+            Environment environment,
+            Certificates certificates,
+            Nodes nodes,
+            Floor floor,
+            Fitness fitness,
+            Tenure tenure,
+            Runnable readHead) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.certificates = certificates;
+        this.nodes = nodes;
+        this.fitness = fitness;
+        this.tenure = tenure;
+        this.readHead = readHead;
+        forwards = new Forwards(loop, floor, tenure.writes().callers());
+        nextProbeNanos = loop.nanoTime();
+        heardNanos = loop.nanoTime() - OVERDUE_NANOS;
+    }
+
+    void forward(Submission submission) {
+        forwards.submit(submission);
+        startWatching();
+    }
+
+    /// Completes with null if it must be tried again.
+    CompletableFuture<@Nullable Lookup> lookUp(UUID id, long minHeight, long deadlineNanos) {
+        startWatching();
+        return forwards.lookUp(id, minHeight, deadlineNanos);
+    }
+
+    /// The tenure's state has changed, or more of the chain is known.
+    void review() {
+        Hash last = tenure.chain().lastOpening();
+        // While this gateway's own opening is under way, the last writer's answers may still come.
+        if (tenure.seeksWriter() ? last != null && !last.equals(opening) : !tenure.isOpening()) turnTo(last);
+        if (isNeeded()) startWatching();
+    }
+
+    void tick() {
+        forwards.expire();
+        review();
+    }
+
+    /// Keeps the line open, and its route the quickest.
+    void poll() {
+        if (!watching && tenure.seeksWriter()) probe();
+    }
+
+    void receipt(Peer.Node from, ClientMessage.Relayed receipt) {
+        failover.receipt(
+                from,
+                receipt.number(),
+                receipt.toWriter(),
+                certificates.epochs().current(),
+                loop.nanoTime());
+        if (watching) takeOverIfFailed();
+    }
+
+    void receive(Peer.Node carrier, Letter letter) {
+        if (!letter.opening().equals(opening) || letter.spare() != identity) return;
+        if (letter.serial() >= lastProbe && isRouteOpen && !badRoutes.contains(carrier)) {
+            route = carrier;
+            isRouteOpen = false;
+        }
+        if (letter.serial() > echoed) {
+            echoed = letter.serial();
+            heard(letter);
+            if (letter.line() != lineNumber) openLine(letter.line(), carrier);
+        }
+        if (letter.line() == lineNumber) forwards.receive(letter.frame());
+    }
+
+    private void heard(Letter letter) {
+        heardNanos = loop.nanoTime();
+        probing.reset();
+        if (nextProbeNanos - heardNanos > OVERDUE_NANOS) nextProbeNanos = heardNanos + OVERDUE_NANOS;
+        failover.replied(letter.serial(), letter.kind() == Letter.Kind.STALLED && fitness.hasQuorum(), heardNanos);
+    }
+
+    private void turnTo(@Nullable Hash last) {
+        Hash next = tenure.seeksWriter() ? last : null;
+        if (next == null && opening == null) return;
+        opening = next;
+        identity = environment.random().nextLong();
+        lineNumber = 0;
+        line = null;
+        forwards.use(null);
+        failover.forget();
+        probing.reset();
+        probe();
+    }
+
+    private void openLine(long number, Peer.Node carrier) {
+        lineNumber = number;
+        if (route == null) route = carrier;
+        line = new Line(loop, frame -> carry(number, frame));
+        forwards.use(line);
+        tenure.foundWriter();
+    }
+
+    private void carry(long number, Line.Frame frame) {
+        if (number == lineNumber && route != null && opening != null)
+            environment.network().send(route, signed(Letter.Kind.FORWARD, opening, frame));
+    }
+
+    private void probe() {
+        if (opening == null || opening.equals(Hash.ZERO)) return;
+        Line.Frame frame = line == null ? Line.Frame.EMPTY : line.repeat();
+        environment.network().broadcast(nodes.members(), signed(Letter.Kind.PROBE, opening, frame));
+        lastProbe = serial;
+        isRouteOpen = true;
+        nextProbeNanos = loop.nanoTime() + (watching ? probing.failed() : 0);
+        failover.probed(serial, loop.nanoTime());
+    }
+
+    private ClientMessage.Relay signed(Letter.Kind kind, Hash to, Line.Frame frame) {
+        return tenure.sign(new Letter(kind, to, identity, lineNumber, ++serial, frame));
+    }
+
+    private boolean isNeeded() {
+        return tenure.seeksWriter()
+                && (tenure.isOpening() || tenure.writes().callers().operations() > 0 || forwards.hasLookups());
+    }
+
+    private void startWatching() {
+        if (watching) return;
+        watching = true;
+        neededNanos = watchedNanos = nextProbeNanos = loop.nanoTime();
+        probing.reset();
+        // The writer may have been away and come back since the last probe.
+        failover.forget();
+        loop.post(this::watch);
+    }
+
+    private void watch() {
+        long now = loop.nanoTime();
+        watching = isNeeded();
+        if (!watching) return;
+        loop.after(WATCH_NANOS, this::watch);
+        failover.excuse(Math.max(0, now - watchedNanos - 2 * WATCH_NANOS));
+        watchedNanos = now;
+        if (takeOverIfFailed()) return;
+        boolean isSilent = line == null || now - heardNanos >= OVERDUE_NANOS;
+        boolean hasLoss = line != null && line.hasLoss(now - OVERDUE_NANOS);
+        if ((isSilent || hasLoss) && now - nextProbeNanos >= 0) {
+            if (hasLoss) distrustRoute();
+            probe();
+            if (isSilent) readHead.run();
+        }
+        boolean isUnreachable = now - heardNanos > UNREACHABLE_NANOS && now - neededNanos > UNREACHABLE_NANOS;
+        if (isUnreachable && !fitness.hasQuorum() && !fitness.hasJustWoken() && !tenure.isOpening())
+            tenure.writes().answerWithoutWriter();
+    }
+
+    private boolean takeOverIfFailed() {
+        if (opening == null || !isNeeded()) return false;
+        boolean isFirst = opening.equals(Hash.ZERO);
+        boolean isStarting = tenure.isOpening();
+        if (!(isFirst || failover.hasWriterFailed(loop.nanoTime())) || !tenure.succeed(opening)) return false;
+        if (!isStarting) failover.tookOver(loop.nanoTime());
+        readHead.run();
+        return true;
+    }
+
+    /// A liar may pass probes quickly and lose the rest. At most f members are avoided, so some route stays.
+    private void distrustRoute() {
+        if (route == null) return;
+        if (badRoutes.size() >= certificates.epochs().current().faults()) badRoutes.clear();
+        badRoutes.add(route);
+    }
+}
