@@ -30,6 +30,9 @@ final class Outcomes {
     private static final String REFUSAL = "this attempt was not sent, but any other with this id may still apply;"
             + " unless every attempt was refused, send it again or cancel the id";
 
+    /// Its explanation and its part of the answer, with their copies. The element itself may be two bytes long.
+    private static final long BYTES_OF_AN_INVALID_ELEMENT = 1024;
+
     private final Call call;
     private final Orders orders;
     private final Answers answers;
@@ -61,7 +64,9 @@ final class Outcomes {
         Duration timeout = call.writeTimeout();
         Turn turn = call.turn();
         boolean withReceipts = call.request().queryFlag("receipts");
-        call.tenant().countInvalid(orders.all().size() - orders.valid().count());
+        int invalidCount = orders.all().size() - orders.valid().count();
+        call.request().chargeFor(invalidCount * BYTES_OF_AN_INVALID_ELEMENT);
+        call.tenant().countInvalid(invalidCount);
         Invalid invalid = orders.isArray() ? null : orders.all().getFirst().invalid();
         if (invalid != null)
             return CompletableFuture.completedFuture(

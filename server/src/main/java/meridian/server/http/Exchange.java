@@ -61,7 +61,15 @@ final class Exchange {
     }
 
     private void charge(int bytes) {
-        long amount = (long) bytes * request.weight();
+        take((long) bytes * request.weight());
+    }
+
+    private void chargeExtra(long bytes) {
+        party.uploads().take(bytes, System.nanoTime());
+        take(bytes);
+    }
+
+    private void take(long amount) {
         if (!party.bytes().tryTake(amount)) throw overloaded("requests and unread answers fill its share of memory");
         charged += amount;
     }
@@ -72,6 +80,7 @@ final class Exchange {
 
     /// Hands the whole request to its handler.
     CompletionStage<Response> start(Channel channel, Duration patience) {
+        request.setAccount(this::chargeExtra);
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Request {
     private Executor thread;
     private String route = "";
     private int weight = 1;
+    private LongConsumer account = _ -> {};
     private final @Nullable Token token;
     private final String path;
     private final Map<String, List<String>> query;
@@ -153,6 +155,17 @@ public final class Request {
     /// For a [Routes.Guard] to say that the answer may take about so many times the memory of the request.
     public void weigh(int factor) {
         weight = factor;
+    }
+
+    /// For a handler to charge the caller for memory that the size of the body does not show, before it acts.
+    ///
+    /// @throws HttpError if the caller's share is full
+    public void chargeFor(long bytes) {
+        if (bytes > 0) account.accept(bytes);
+    }
+
+    void setAccount(LongConsumer charge) {
+        account = charge;
     }
 
     int weight() {

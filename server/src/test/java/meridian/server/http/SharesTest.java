@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.protocol.roster.Address;
 import meridian.server.http.Routes.Handler;
@@ -40,6 +41,11 @@ class SharesTest {
         var routes = new Routes(Map.of(Token.of("good"), "B01", Token.of("greedy"), "B02"));
         routes.get("/health", Handler.immediate(_ -> Response.text(200, "text/plain", "")));
         routes.add("POST", "/pay", _ -> Handler.immediate(_ -> Response.text(200, "text/plain", "")));
+        routes.add("POST", "/expand", _ -> request -> {
+            request.chargeFor(BODY_BYTES);
+            pagesMade.incrementAndGet();
+            return new CompletableFuture<>();
+        });
         Handler page = Handler.immediate(_ -> {
             pagesMade.incrementAndGet();
             return Response.of(200, "text/plain", PAGE);
@@ -73,6 +79,16 @@ class SharesTest {
         assertEquals(1, pagesMade.get());
         assertEquals(200, pay("good", BODY_BYTES));
         await(() -> pay("greedy", 100) == 200);
+    }
+
+    @Test
+    void whatASmallRequestExpandsToIsChargedWhileItWaits() throws Exception {
+        serve(0, LONG, LONG, Long.MAX_VALUE);
+        send(head("POST /expand", "greedy", 0));
+        await(() -> pagesMade.get() == 1);
+
+        assertEquals(429, pay("greedy", 100));
+        assertEquals(200, pay("good", BODY_BYTES));
     }
 
     @Test
