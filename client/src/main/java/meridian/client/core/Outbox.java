@@ -36,6 +36,9 @@ final class Outbox {
     private static final int STALL_RESEND_BYTES = 128 << 10;
 
     private static final int STALL_RESEND_BATCHES = 64;
+    /// However little of a bank's is certified in an overload, it may have this part of its queue under way.
+    private static final int LEAST_BACKLOG_DIVISOR = 100;
+
     private static final int LARGE_BATCH_BYTES = 16 << 10;
     private static final int MAX_RESEND_SCALE = Limits.WINDOW_BATCHES / STALL_RESEND_BATCHES;
 
@@ -48,11 +51,13 @@ final class Outbox {
     private final SigningDomain domain;
     private final OpenIds ids;
     private final BatchPace pace;
+    private final BacklogLimit limit;
     private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
     private final ArrayDeque<Parcel> inFlight = new ArrayDeque<>();
     private final Map<Hash, Parcel> inFlightByHash = new HashMap<>();
     private ChainHead signedHead = ChainHead.EMPTY;
     private int queuedOperations;
+    private int inFlightOperations;
     private int inFlightBytes;
     private long nextSigningNanos;
     private boolean flushPlanned;
@@ -76,6 +81,7 @@ final class Outbox {
         domain = environment.genesis().domain(environment.scheme());
         ids = new OpenIds(environment.random().nextLong());
         pace = new BatchPace(settings.batchInterval().toNanos());
+        limit = new BacklogLimit(settings.maxQueuedOperations() / LEAST_BACKLOG_DIVISOR, loop.nanoTime());
         nextSigningNanos = loop.nanoTime();
         resentNanos = loop.nanoTime();
         landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
@@ -89,9 +95,14 @@ final class Outbox {
         return queuedOperations;
     }
 
+    /// Whether a new write must be refused as overloaded.
+    boolean isBackedUp() {
+        return limit.refuses(isOverdue(), (long) queuedOperations + inFlightOperations, loop.nanoTime());
+    }
+
     /// Whether something has waited for so long that more would only wait longer: for the window, or for its turn
     /// behind batches that are landing. The window alone would let an overloaded ledger queue many seconds of work.
-    boolean isBackedUp() {
+    private boolean isOverdue() {
         long now = loop.nanoTime();
         Parcel first = queued.peek();
         if (first != null && !fitsWindow(first) && now - first.begunNanos() > LONGEST_QUEUEING_NANOS) return true;
@@ -174,6 +185,8 @@ final class Outbox {
         Parcel parcel = inFlight.remove();
         inFlightByHash.remove(parcel.batch().hash());
         inFlightBytes -= parcel.batch().sizeBytes();
+        inFlightOperations -= parcel.batch().count();
+        limit.certified(parcel.batch().count(), loop.nanoTime());
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;
         pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
@@ -299,6 +312,7 @@ final class Outbox {
         inFlight.add(parcel);
         inFlightByHash.put(batch.hash(), parcel);
         inFlightBytes += batch.sizeBytes();
+        inFlightOperations += batch.count();
     }
 
     /// A ledger that is slow is not stalled, and copies would slow it further.

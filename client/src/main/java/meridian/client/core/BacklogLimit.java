@@ -1,0 +1,44 @@
+package meridian.client.core;
+
+/// Bounds a gateway's backlog in time while the ledger is overloaded.
+///
+/// The age of the oldest write shows an overload only after the fact. Whenever it looked well again, a second of the
+/// *offered* load would get in, and that is many seconds of work. So from the first sign on, the backlog may be only
+/// what the last second has certified, until nothing has been turned away for a while. A bank that is certified within
+/// a second can always grow that limit, so the limit cannot keep itself in force.
+final class BacklogLimit {
+    private static final double HORIZON_NANOS = 1e9;
+    private static final long CALM_AFTER_NANOS = 2_000_000_000L;
+
+    private final int leastOperations;
+    private double certifiedLately;
+    private long certifiedNanos;
+    private long refusedNanos;
+
+    /// @param leastOperations a backlog of this size is always allowed
+    BacklogLimit(int leastOperations, long nowNanos) {
+        this.leastOperations = leastOperations;
+        certifiedNanos = nowNanos;
+        refusedNanos = nowNanos - CALM_AFTER_NANOS;
+    }
+
+    void certified(int operations, long nowNanos) {
+        certifiedLately = certifiedLately(nowNanos) + operations;
+        certifiedNanos = nowNanos;
+    }
+
+    /// Decides about a new write.
+    ///
+    /// @param isOverdue whether an earlier one has waited too long
+    boolean refuses(boolean isOverdue, long backlogOperations, long nowNanos) {
+        boolean isInForce = nowNanos - refusedNanos < CALM_AFTER_NANOS;
+        boolean refuses =
+                isOverdue || (isInForce && backlogOperations > Math.max(leastOperations, certifiedLately(nowNanos)));
+        if (refuses) refusedNanos = nowNanos;
+        return refuses;
+    }
+
+    private double certifiedLately(long nowNanos) {
+        return certifiedLately * StrictMath.exp((certifiedNanos - nowNanos) / HORIZON_NANOS);
+    }
+}
