@@ -1,5 +1,6 @@
 package meridian.testkit.simulation;
 
+
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /// A machine that runs one program, and all that can happen to its process. Killing a dead process, or starting a live
 /// one, does nothing.
 public abstract class Host implements Named {
+    /// Several times what any honest process needs for the small ledgers of a simulation.
+    private static final long MAX_HEAP_BYTES = 64 << 20;
+
     final World world;
     final Machine machine;
     private @Nullable SimProcess process;
@@ -36,6 +40,11 @@ public abstract class Host implements Named {
     abstract boolean hasCauseToStop();
 
     abstract void ended(boolean powerLost);
+
+    /// The object that holds all of the running program's state.
+    Object program() {
+        return requireNonNull(endpoint).receiver();
+    }
 
     /// What the running program says of itself.
     abstract String report();
@@ -121,6 +130,16 @@ public abstract class Host implements Named {
 
     public void restoreSpeed() {
         machine.restoreSpeed();
+    }
+
+    /// About how much memory the running process holds. It takes some milliseconds to find out.
+    public long heapBytes() {
+        return isUp() ? process().heapBytes(program()) : 0;
+    }
+
+    public void requireBoundedMemory() {
+        long bytes = heapBytes();
+        NO_NEEDLESS_STOP.require(bytes <= MAX_HEAP_BYTES, () -> name() + " is out of memory, with " + (bytes >> 20) + " MiB");
     }
 
     /// Lets the program exit by itself. Otherwise that fails the run, unless its disk is full or failing.

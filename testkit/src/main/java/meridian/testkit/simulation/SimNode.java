@@ -1,5 +1,11 @@
 package meridian.testkit.simulation;
 
+import java.time.Duration;
+import java.util.Locale;
+import meridian.protocol.chain.Batch;
+import meridian.testkit.simulation.machine.Processor;
+import meridian.testkit.simulation.machine.Costs;
+import meridian.testkit.simulation.machine.MeteredSignatures;
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_FENCE;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
@@ -114,6 +120,17 @@ public final class SimNode extends Host {
         followerSettings = settings;
     }
 
+    /// Makes its work take time, on this many cores. Until then it is free.
+    public void limitCores(double cores, Costs costs) {
+        note(String.format(Locale.ROOT, "has %.2f cores", cores));
+        machine.processor().limit(cores, costs);
+    }
+
+    /// The time on a core that its work has taken since [#limitCores].
+    public Duration cpuTime() {
+        return Duration.ofNanos(machine.processor().usedNanos());
+    }
+
     /// Kills it and leaves it an empty disk.
     public void wipe() {
         restore(new Volume(machine.dice().fork()));
@@ -213,7 +230,7 @@ public final class SimNode extends Host {
         var seams = new Hijack(identityName(), founding.genesis, founding.scheme);
         var platform = seams.wrap(new SimPlatform(
                 life, network, volume.diskOf(life), machine.dice().fork()));
-        SignatureScheme scheme = seams.wrap(new KeyWatch(founding.scheme, this::loaded));
+        SignatureScheme scheme = seams.wrap(new KeyWatch(new MeteredSignatures(founding.scheme, machine.processor()), this::loaded));
         var config = new ReplicaConfig(
                 founding.genesis,
                 scheme,
@@ -264,6 +281,11 @@ public final class SimNode extends Host {
     }
 
     @Override
+    Object program() {
+        return replica();
+    }
+
+    @Override
     String report() {
         var ordering = replica().orderingReport();
         var term = ordering.term();
@@ -303,6 +325,9 @@ public final class SimNode extends Host {
         @Override
         public void executed(ExecutedBlock block) {
             reached(block.commit());
+            Processor processor = machine.processor();
+            long operations = block.block().batches().stream().mapToLong(Batch::count).sum();
+            processor.work(operations * processor.costs().operation());
         }
 
         private void reached(Commit commit) {

@@ -1,5 +1,6 @@
 package meridian.testkit.simulation.disk;
 
+import meridian.testkit.simulation.machine.Processor;
 import java.nio.ByteBuffer;
 import java.util.List;
 import meridian.replica.port.Disk;
@@ -61,6 +62,12 @@ final class SimDisk implements Disk {
         volume.beforeChange();
     }
 
+    private void charge(int bytes) {
+        if (process == null) return;
+        Processor processor = process.machine().processor();
+        processor.work(bytes * processor.costs().diskByte());
+    }
+
     private void beforeSync() {
         beforeChange();
         long nanos = volume.beginSync();
@@ -78,12 +85,14 @@ final class SimDisk implements Disk {
         @Override
         public void read(long offset, ByteBuffer into) {
             if (offset < 0) throw new IllegalArgumentException("a read at " + offset);
+            charge(into.remaining());
             file().visible().read(offset, into);
         }
 
         @Override
         public void write(long offset, ByteBuffer from) {
             beforeChange();
+            charge(from.remaining());
             long room = Math.max(0, size() + volume.freeBytes() - offset);
             if (room >= from.remaining()) {
                 file().write(Math.toIntExact(offset), from);

@@ -17,6 +17,7 @@ public final class Machine {
     private final int site;
     private final Scheduler scheduler;
     private final Dice dice;
+    private final Processor processor;
     private long clockErrorMillis;
     private long taskNanos = USUAL_TASK_NANOS;
     private long longestWakeNanos = USUAL_WAKE_NANOS;
@@ -26,6 +27,7 @@ public final class Machine {
         this.site = site;
         this.scheduler = scheduler;
         this.dice = dice;
+        this.processor = new Processor(scheduler);
     }
 
     public String name() {
@@ -42,6 +44,10 @@ public final class Machine {
 
     public Dice dice() {
         return dice;
+    }
+
+    public Processor processor() {
+        return processor;
     }
 
     /// Makes the wall clock jump to this far from the true time, ahead or behind.

@@ -1,5 +1,6 @@
 package meridian.testkit.simulation.machine;
 
+import java.util.Collection;
 import java.util.ArrayDeque;
 import meridian.protocol.port.Loop;
 
@@ -47,6 +48,14 @@ final class SimLoop implements Loop {
         post(() -> busyUntilNanos = scheduler.nowNanos() + nanos);
     }
 
+    boolean isBusy() {
+        return awake || busyUntilNanos > scheduler.nowNanos();
+    }
+
+    Collection<Runnable> waiting() {
+        return mailbox;
+    }
+
     private void enqueue(Runnable task) {
         if (!process.isAlive()) return;
         mailbox.add(task);
@@ -59,6 +68,8 @@ final class SimLoop implements Loop {
     }
 
     private void runNext() {
+        Processor processor = process.machine().processor();
+        if (processor.isLimited()) processor.share(process.busyLoops());
         mailbox.remove().run();
         busyUntilNanos = Math.max(
                 busyUntilNanos, scheduler.nowNanos() + process.machine().taskNanos());

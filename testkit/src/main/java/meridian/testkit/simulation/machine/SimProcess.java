@@ -49,6 +49,21 @@ public final class SimProcess {
         return loops.computeIfAbsent(name, _ -> new SimLoop(this));
     }
 
+    int busyLoops() {
+        int busy = 0;
+        for (SimLoop loop : loops.values()) {
+            if (loop.isBusy()) busy++;
+        }
+        return busy;
+    }
+
+    /// About how much memory the program holds, with the tasks that wait for its loops.
+    public long heapBytes(Object program) {
+        var roots = new ArrayList<>(List.of(program));
+        loops.values().forEach(loop -> roots.add(loop.waiting()));
+        return Heap.bytesReachableFrom(roots);
+    }
+
     public boolean isAlive() {
         return endedNanos == Long.MAX_VALUE;
     }

@@ -34,6 +34,10 @@ public final class Endpoint implements Network {
         network.connections().join(this);
     }
 
+    public Receiver receiver() {
+        return receiver;
+    }
+
     /// Leaves the network. Peers notice a closed connection at once, and a lost machine late.
     public void close(boolean machineLost) {
         closed = true;

@@ -1,5 +1,8 @@
 package meridian.testkit.simulation.network;
 
+import meridian.protocol.message.Lane;
+import meridian.testkit.simulation.machine.Costs;
+import meridian.testkit.simulation.machine.Processor;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.ByteBuffer;
@@ -37,7 +40,7 @@ public final class SimNetwork {
 
     /// The last message sent, which a broadcast repeats, and what its receivers will decode.
     private record Encoded(
-            Endpoint sender, Message original, @Nullable Message decoded) {}
+            Endpoint sender, Message original, @Nullable Message decoded, int bytes) {}
 
     private final Scheduler scheduler;
     private final Dice dice;
@@ -168,6 +171,8 @@ public final class SimNetwork {
             throw violation;
         }
         if (message == null) return;
+        Processor processor = sender.process.machine().processor();
+        if (processor.isLimited()) processor.work(links.size() * wireNanos(processor.costs(), message, sizeOf(message)));
         long departureNanos = scheduler.nowNanos();
         for (Link link : links) {
             messages++;
@@ -182,7 +187,7 @@ public final class SimNetwork {
         fingerprint = 31 * (31 * fingerprint + scheduler.nowNanos()) + Arrays.hashCode(bytes);
         Message decoded = decode(sender, bytes);
         if (decoded != null) taps.forEach(tap -> tap.sent(sender.machine(), decoded));
-        last = new Encoded(sender, original, decoded);
+        last = new Encoded(sender, original, decoded, bytes.length);
         return last;
     }
 
@@ -209,15 +214,39 @@ public final class SimNetwork {
         int lane = message.lane().ordinal();
         if (link.underWay[lane] >= weather.queue()) return;
         link.underWay[lane]++;
+        SimProcess receiver = link.to.process;
+        boolean takesTime = receiver.machine().processor().isLimited();
+        int bytes = takesTime ? sizeOf(message) : 0;
+        Runnable read = () -> read(link, message, bytes, departureNanos);
         scheduler.at(
                 arrivalNanos(link, lane),
-                () -> link.to.process.run(() -> {
-                    link.underWay[lane]--;
-                    // A message that waited behind a sync never left if its sender died first.
-                    if (!link.from.process.wasAliveAt(departureNanos)) return;
-                    if (Trace.isOn()) Trace.note(scheduler, () -> describe(link, message));
-                    link.to.receiver.receive(link.from.identity, message);
-                }));
+                takesTime ? () -> receiver.loop("network-" + lane).post(read) : () -> receiver.run(read));
+    }
+
+    /// A message keeps its place in the link's queue until a thread of the receiver has read it.
+    private void read(Link link, Message message, int bytes, long departureNanos) {
+        link.underWay[message.lane().ordinal()]--;
+        // A message that waited behind a sync never left if its sender died first.
+        if (!link.from.process.wasAliveAt(departureNanos)) return;
+        Processor processor = link.to.process.machine().processor();
+        processor.work(wireNanos(processor.costs(), message, bytes));
+        if (!link.to.receiver.wants(link.from.identity, message.lane())) return;
+        if (carriesData(message)) processor.work(bytes * processor.costs().hashedByte());
+        if (Trace.isOn()) Trace.note(scheduler, () -> describe(link, message));
+        link.to.receiver.receive(link.from.identity, message);
+    }
+
+    private static long wireNanos(Costs costs, Message message, int bytes) {
+        return costs.message() + (carriesData(message) ? bytes * costs.wireByte() : 0);
+    }
+
+    private static boolean carriesData(Message message) {
+        return message.lane() != Lane.VOTES;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Unless a rule has changed or delayed it, it is the one just encoded.
+    private int sizeOf(Message message) {
+        return last != null && last.decoded == message ? last.bytes : Messages.encode(message).length;
     }
 
     private long arrivalNanos(Link link, int lane) {
