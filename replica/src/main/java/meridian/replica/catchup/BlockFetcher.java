@@ -40,6 +40,7 @@ final class BlockFetcher {
     private final Loop loop;
     private final Sources sources;
     private final RunVerifier verifier;
+    private final Timeouts timeouts;
     /// The first height of the last request that each peer has yet to answer.
     private final Map<Peer.Node, Long> asked = new HashMap<>();
 
@@ -47,6 +48,7 @@ final class BlockFetcher {
     private volatile Target target = Target.NONE;
     private volatile Peer.@Nullable Node source;
     private volatile boolean nextBlockIsGone;
+    private volatile boolean yieldsToTransfer;
     private @Nullable Due due;
     private long firstLackNanos;
     private long fetchedHeight;
@@ -62,6 +64,7 @@ final class BlockFetcher {
         this.loop = loop;
         this.sources = sources;
         this.verifier = new RunVerifier(context);
+        this.timeouts = new Timeouts(context);
         this.progressNanos = loop.nanoTime();
     }
 
@@ -94,6 +97,11 @@ final class BlockFetcher {
         return context.tree().sourcesFor(context.self(), target.isFarAheadOf(context.status()));
     }
 
+    /// Stops pulling while a state is on its way that will make the blocks pointless. Any thread.
+    void yieldToTransfer(boolean yields) {
+        yieldsToTransfer = yields;
+    }
+
     /// Takes a commit whose certificate has been verified.
     void aimAt(Commit certified) {
         target = target.raisedTo(certified);
@@ -117,8 +125,9 @@ final class BlockFetcher {
 
     void onOffer(Peer.Node from, long height) {
         Peer.Node current = source;
-        boolean unanswered = current != null && asked.containsKey(current) && runsInFlight == 0 && isStalled();
-        if (current != null && unanswered && height > reachedHeight() && !from.equals(current)) giveUpOn(current);
+        boolean isOverdue = runsInFlight == 0 && isStalled() && loop.nanoTime() - askedNanos > timeouts.patienceNanos();
+        boolean unanswered = current != null && asked.containsKey(current) && isOverdue;
+        if (current != null && unanswered && height > reachedHeight() && !from.equals(current)) timeOut(current);
         if (isWanted()) choose();
         pull();
     }
@@ -156,9 +165,10 @@ final class BlockFetcher {
     }
 
     void tick() {
+        if (!target.isFarAheadOf(context.status()) && !isStalled()) timeouts.reset();
         judgeSource();
         Peer.Node current = source;
-        boolean mayBeLost = loop.nanoTime() - askedNanos > 2 * context.patienceNanos();
+        boolean mayBeLost = loop.nanoTime() - askedNanos > 2 * timeouts.patienceNanos();
         if (current != null && mayBeLost) asked.remove(current);
         if (context.isMember() && !isWanted()) source = null;
         pull();
@@ -216,7 +226,7 @@ final class BlockFetcher {
 
     private boolean isWanted() {
         FollowerStatus status = context.status();
-        if (!status.isFollowing()) return false;
+        if (!status.isFollowing() || yieldsToTransfer) return false;
         if (!context.isMember()) return true;
         // A member signs only what its own ordering has decided, so at the tip that gets its turn again.
         boolean orderingLags = sourceHasMore || quietNanos() >= MEMBER_GRACE.toNanos();
@@ -239,13 +249,13 @@ final class BlockFetcher {
     /// A source fails by stalling, by trickling, or by lagging itself. All three leave a known height unreached.
     private void judgeSource() {
         FollowerStatus status = context.status();
-        if (due != null && (due.height() <= reachedHeight() || runsInFlight > 1)) due = null;
+        if (due != null && (due.height() <= reachedHeight() || runsInFlight > 1 || yieldsToTransfer)) due = null;
         Peer.Node current = source;
         if (due != null && current != null && loop.nanoTime() - due.sinceNanos() >= allowanceNanos()) {
             long gainedNanos = Duration.ofMillis(Math.min(status.certifiedTimeMillis() - due.ownTimeMillis(), 1 << 30))
                     .toNanos();
             double speed = isWatcher() ? WATCHER_BRISK_SPEED : BRISK_SPEED;
-            if (gainedNanos < speed * (loop.nanoTime() - due.sinceNanos())) giveUpOn(current);
+            if (gainedNanos < speed * (loop.nanoTime() - due.sinceNanos())) timeOut(current);
             due = null;
         }
         if (due == null && target.height() > reachedHeight()) {
@@ -254,12 +264,18 @@ final class BlockFetcher {
     }
 
     private long allowanceNanos() {
-        if (!target.isFarAheadOf(context.status())) return context.patienceNanos();
-        return context.patienceNanos() * (isWatcher() && isFed() ? LAGGING_WATCHER_PATIENCES : 2);
+        if (!target.isFarAheadOf(context.status())) return timeouts.patienceNanos();
+        long watcherNanos = isWatcher() && isFed() ? LAGGING_WATCHER_PATIENCES * context.patienceNanos() : 0;
+        return Math.max(2 * timeouts.patienceNanos(), watcherNanos);
     }
 
     private boolean isWatcher() {
         return context.follower().audits();
+    }
+
+    private void timeOut(Peer.Node peer) {
+        if (context.mayHoldSeat(peer)) timeouts.expired();
+        giveUpOn(peer);
     }
 
     private void giveUpOn(Peer.Node peer) {

@@ -62,6 +62,7 @@ public final class Catchup implements Part {
     private final Mailbox<Peer.Node> toSnapshots;
     private final Map<Peer.Node, TokenBucket> offersByPeer = new HashMap<>();
     private int ticks;
+    private volatile int farTicks;
     private volatile boolean confirmedByMembers;
 
     /// Registers with the pipeline, which must not have started.
@@ -137,9 +138,10 @@ public final class Catchup implements Part {
                 && (isRecent(status) || confirmedByMembers);
     }
 
-    /// Whether it knows of a certificate so far ahead that what banks send now will reach it only in certified blocks.
+    /// Whether it is so far behind that what banks send now will reach it only in certified blocks. The first block
+    /// after an outage is far ahead in time too, so one moment of that does not count.
     public boolean isFarBehind() {
-        return fetcher.target().isFarAheadOf(follower.status());
+        return farTicks > 1 && fetcher.target().isFarAheadOf(follower.status());
     }
 
     /// Whether some peer has shown a certificate of the last few seconds, by this node's clock.
@@ -166,6 +168,7 @@ public final class Catchup implements Part {
 
     private void tick() {
         boolean newRound = ticks++ % TICKS_PER_ROUND == 0;
+        farTicks = fetcher.target().isFarAheadOf(follower.status()) ? Math.min(farTicks + 1, 2) : 0;
         countConfirmations();
         probe(newRound);
         fetcher.tick();

@@ -119,6 +119,11 @@ final class Download {
                 .toList();
     }
 
+    /// Whether a chunk that was asked for has come since this time.
+    boolean hasGainedSince(long nanos) {
+        return heardNanos.values().stream().anyMatch(heard -> heard - nanos >= 0);
+    }
+
     void withdrawFrom(Peer.Node peer) {
         open.removeIf(request -> request.peer().equals(peer));
     }

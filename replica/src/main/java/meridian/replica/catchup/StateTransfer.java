@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Fetches a snapshot when that is quicker than replaying blocks, or the only way. On the snapshot loop.
 ///
-/// The snapshot goes to disk beside the old state, which keeps replaying blocks meanwhile. So a transfer that stalls
-/// costs nothing, one that is interrupted resumes, and one that completes is loaded exactly like a node's own.
+/// The snapshot goes to disk beside the old state, which keeps replaying blocks unless the transfer is sure to end. So
+/// one that stalls costs little, one that is interrupted resumes, and one that completes is loaded like a node's own.
 final class StateTransfer {
     private static final System.Logger LOG = System.getLogger(StateTransfer.class.getName());
     private static final int MAX_PEERS = 4;
@@ -46,6 +46,7 @@ final class StateTransfer {
     private final Loop loop;
     private final Shunned shunned;
     private final SnapshotMarket market;
+    private final Timeouts timeouts;
     private boolean lookedForDraft;
     private @Nullable Asked asked;
     private @Nullable Download download;
@@ -62,6 +63,7 @@ final class StateTransfer {
         this.loop = store.loop();
         this.shunned = new Shunned(loop, context.patienceNanos());
         this.market = new SnapshotMarket(context, shunned);
+        this.timeouts = new Timeouts(context);
     }
 
     /// Any thread.
@@ -79,7 +81,11 @@ final class StateTransfer {
         asked = null;
         try {
             Manifest manifest = check(head);
-            MalformedException.require(isWanted(manifest), "the snapshot is not what was offered");
+            if (!isWanted(manifest)) {
+                // Either the offer was false, or replay has come closer meanwhile.
+                shunned.forLapse(from);
+                return;
+            }
             abandon();
             begin(manifest, store.begin(Draft.FETCHED, head));
         } catch (MalformedException e) {
@@ -117,14 +123,16 @@ final class StateTransfer {
         if (phase == Phase.DIVERGED || !context.follower().blocks().isOpen()) return;
         if (!lookedForDraft) resume();
         if (phase != Phase.LOADING) loadIfQuicker();
-        long overdueNanos = loop.nanoTime() - TIMEOUT_PATIENCES * context.patienceNanos();
+        long overdueNanos = loop.nanoTime() - TIMEOUT_PATIENCES * timeouts.patienceNanos();
         if (asked != null && asked.nanos() - overdueNanos < 0) {
             shunned.forLapse(asked.peer());
             failedManifests++;
+            timeouts.expired();
             asked = null;
         }
         if (download != null && download.height() <= context.status().executedHeight()) abandon();
         Download current = download;
+        fetcher.yieldToTransfer(current != null && isSureToArrive(current));
         if (current == null) {
             if (asked == null) market.best(this::isWanted).ifPresent(this::askForManifest);
             return;
@@ -135,6 +143,12 @@ final class StateTransfer {
         }
         if (checkedNanos - overdueNanos < 0) reconsider(current);
         request(current);
+    }
+
+    /// Replay goes on beside a download that may never end. Beside any other it would only take its CPU.
+    private boolean isSureToArrive(Download current) {
+        return market.isWidelyHeld(current.height())
+                && current.hasGainedSince(loop.nanoTime() - TIMEOUT_PATIENCES * context.patienceNanos());
     }
 
     /// Turns to another snapshot when this one's holders have dropped it, or may all be dragging their feet. A slow
@@ -252,6 +266,7 @@ final class StateTransfer {
 
     private void finish(Download done) {
         LOG.log(INFO, "fetched the state at height {0,number,#}", done.height());
+        timeouts.reset();
         download = null;
         progress = null;
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());

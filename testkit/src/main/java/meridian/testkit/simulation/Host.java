@@ -1,6 +1,5 @@
 package meridian.testkit.simulation;
 
-
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
@@ -139,7 +138,8 @@ public abstract class Host implements Named {
 
     public void requireBoundedMemory() {
         long bytes = heapBytes();
-        NO_NEEDLESS_STOP.require(bytes <= MAX_HEAP_BYTES, () -> name() + " is out of memory, with " + (bytes >> 20) + " MiB");
+        NO_NEEDLESS_STOP.require(
+                bytes <= MAX_HEAP_BYTES, () -> name() + " is out of memory, with " + (bytes >> 20) + " MiB");
     }
 
     /// Lets the program exit by itself. Otherwise that fails the run, unless its disk is full or failing.

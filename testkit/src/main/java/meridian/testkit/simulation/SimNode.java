@@ -1,21 +1,18 @@
 package meridian.testkit.simulation;
 
-import java.time.Duration;
-import java.util.Locale;
-import meridian.protocol.chain.Batch;
-import meridian.testkit.simulation.machine.Processor;
-import meridian.testkit.simulation.machine.Costs;
-import meridian.testkit.simulation.machine.MeteredSignatures;
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_FENCE;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.committee.Member;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
@@ -37,6 +34,9 @@ import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hijack;
 import meridian.testkit.invariant.DurableRecord;
 import meridian.testkit.simulation.disk.Volume;
+import meridian.testkit.simulation.machine.Costs;
+import meridian.testkit.simulation.machine.MeteredSignatures;
+import meridian.testkit.simulation.machine.Processor;
 import meridian.testkit.simulation.machine.SimProcess;
 import meridian.testkit.simulation.network.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -230,7 +230,8 @@ public final class SimNode extends Host {
         var seams = new Hijack(identityName(), founding.genesis, founding.scheme);
         var platform = seams.wrap(new SimPlatform(
                 life, network, volume.diskOf(life), machine.dice().fork()));
-        SignatureScheme scheme = seams.wrap(new KeyWatch(new MeteredSignatures(founding.scheme, machine.processor()), this::loaded));
+        SignatureScheme scheme =
+                seams.wrap(new KeyWatch(new MeteredSignatures(founding.scheme, machine.processor()), this::loaded));
         var config = new ReplicaConfig(
                 founding.genesis,
                 scheme,
@@ -326,7 +327,8 @@ public final class SimNode extends Host {
         public void executed(ExecutedBlock block) {
             reached(block.commit());
             Processor processor = machine.processor();
-            long operations = block.block().batches().stream().mapToLong(Batch::count).sum();
+            long operations =
+                    block.block().batches().stream().mapToLong(Batch::count).sum();
             processor.work(operations * processor.costs().operation());
         }
 

@@ -225,6 +225,8 @@ class StateTransferTest {
         Consortium branch = plan(21).standbys(3).start();
         branch.startTraffic(40);
         advance(branch, 30);
+        branch.awaitCaughtUp(branch.node("standby-3"));
+        branch.runFor(ofMillis(10));
         Consortium consortium = busy(plan(21).standbys(3));
         SimNode misled = emptied(consortium, "standby-3");
         misled.distrust();

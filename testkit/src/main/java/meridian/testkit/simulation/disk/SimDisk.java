@@ -1,9 +1,9 @@
 package meridian.testkit.simulation.disk;
 
-import meridian.testkit.simulation.machine.Processor;
 import java.nio.ByteBuffer;
 import java.util.List;
 import meridian.replica.port.Disk;
+import meridian.testkit.simulation.machine.Processor;
 import meridian.testkit.simulation.machine.SimProcess;
 import org.jspecify.annotations.Nullable;
 

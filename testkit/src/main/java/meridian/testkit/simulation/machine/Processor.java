@@ -13,7 +13,7 @@ public final class Processor {
         this.scheduler = scheduler;
     }
 
-    /// @param coreCount may be a fraction, for a core that is shared with another machine
+    /// The count may be a fraction, for a core that is shared with another machine.
     public void limit(double coreCount, Costs ofWork) {
         cores = coreCount;
         costs = ofWork;

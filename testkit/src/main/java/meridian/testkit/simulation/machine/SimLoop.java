@@ -1,7 +1,7 @@
 package meridian.testkit.simulation.machine;
 
-import java.util.Collection;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import meridian.protocol.port.Loop;
 
 /// A thread with a mailbox. It takes a random moment to wake, so loops interleave differently with each seed, and a

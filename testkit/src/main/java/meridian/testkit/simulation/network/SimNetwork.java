@@ -1,8 +1,5 @@
 package meridian.testkit.simulation.network;
 
-import meridian.protocol.message.Lane;
-import meridian.testkit.simulation.machine.Costs;
-import meridian.testkit.simulation.machine.Processor;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.ByteBuffer;
@@ -18,10 +15,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.wire.MalformedException;
+import meridian.testkit.simulation.machine.Costs;
 import meridian.testkit.simulation.machine.Dice;
+import meridian.testkit.simulation.machine.Processor;
 import meridian.testkit.simulation.machine.Scheduler;
 import meridian.testkit.simulation.machine.SimProcess;
 import meridian.testkit.simulation.machine.Trace;
@@ -172,7 +172,8 @@ public final class SimNetwork {
         }
         if (message == null) return;
         Processor processor = sender.process.machine().processor();
-        if (processor.isLimited()) processor.work(links.size() * wireNanos(processor.costs(), message, sizeOf(message)));
+        if (processor.isLimited())
+            processor.work(links.size() * wireNanos(processor.costs(), message, sizeOf(message)));
         long departureNanos = scheduler.nowNanos();
         for (Link link : links) {
             messages++;

@@ -1,6 +1,5 @@
 package meridian.testkit.simulation.search;
 
-import meridian.protocol.operation.Reference;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import meridian.client.ClientSettings;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -68,7 +68,7 @@ public final class Overload {
     }
 
     public void play() {
-        
+
         consortium.nodes().forEach(node -> node.limitCores(1 + dice.nextDouble(2), COSTS));
         consortium.startAll();
         consortium.awaitService();
@@ -98,14 +98,18 @@ public final class Overload {
 
     private void flood(SimBank bank) {
         if (isOver) return;
-        long perCall = TRANSFERS_PER_SECOND * CALL_PAUSE.toMillis() / 1000 / consortium.banks().size();
+        long perCall = TRANSFERS_PER_SECOND
+                * CALL_PAUSE.toMillis()
+                / 1000
+                / consortium.banks().size();
         bank.submit(Stream.generate(() -> transfer(bank)).limit(perCall).toList());
         consortium.after(CALL_PAUSE, () -> flood(bank));
     }
 
     private Operation transfer(SimBank bank) {
         int payee = dice.pick(consortium.banks()).index();
-        return new Operation.Transfer(bank.newId(), new AccountId(bank.index(), 0), new AccountId(payee, 1), 1, 0, LONG_REFERENCE, false);
+        return new Operation.Transfer(
+                bank.newId(), new AccountId(bank.index(), 0), new AccountId(payee, 1), 1, 0, LONG_REFERENCE, false);
     }
 
     private void recover() {
@@ -128,6 +132,7 @@ public final class Overload {
         Promise.PROGRESS.require(
                 consortium.runUntil(LONGEST_LIGHT_WAIT, () -> probes.stream().allMatch(Payment::isCertified)),
                 () -> "a light load is not served after an overload: "
-                        + probes.stream().filter(probe -> !probe.isCertified()).toList() + "\n" + consortium.describe());
+                        + probes.stream().filter(probe -> !probe.isCertified()).toList() + "\n"
+                        + consortium.describe());
     }
 }
