@@ -44,6 +44,24 @@ A sealed transfer's bytes are the same for a true resend, so the index replays i
 
 On real processes, a ledger that 1.0.0 founded and paid messages on, over HTTP and by `submit`, was upgraded. The resends were `ACSC content_not_compared` at their old places and moved nothing. New messages replayed with the same salt after the payment key was rotated and the gateway wiped.
 
+## What it costs
+
+Reading a transaction of 900 bytes took 7.3 µs in a large message and 8.4 alone. With the content's hash it takes 9.9 and 16 (thread CPU time, warm, one run). A transfer grows from 39 to 72 bytes.
+
+Below, the builds ran in turn, twice each, with four members and one gateway on twelve cores of a machine whose load average was 50 to 130. The new build also has other changes to the HTTP server and the ledger, whose share was not separated.
+
+| | 1.0.0 | With seals |
+|---|---|---|
+| pacs.008 a second, one to a request | 26,500; 17,600 | 17,500; 17,300 |
+| The gateway's CPU for each, µs | 80; 90 | 112; 135 |
+| `submit` of 500,000 CSV rows, s | 5.2; 6.6 | 7.7; 6.1 |
+| `submit` of 100,000 transactions, s | 2.8; 3.8 | 5.3; 4.8 |
+| The same file again | 3.2; 4.1 | 5.2; 4.9 |
+| `submit` of 100 transactions | 1.3; 1.6 | 1.1; 1.7 |
+| `submit` of 100,000 that the directory lacks | 2.9; 2.7 | 9.7; 7.7 |
+
+The last row was a mistake: to see whether an earlier run had paid a row, the gateway had a node prove each id unused. No final answer rests on that, so it now asks only its index. In a later pair, under more load, 1.0.0 took 5.6 and 4.8 s, and this 5.9 and 4.3.
+
 ## Known limits
 
 - For an id that 1.0.0 paid, February's order still cannot be told from January's. The answer says so.

@@ -22,12 +22,13 @@ final class Content {
     /// Starts each token. No version of XML allows it in a name or a text.
     private static final char MARK = '\0';
 
+    private static final int TYPICAL_CHARS = 1 << 10;
     private static final int BUFFERED_CHARS = 1 << 14;
     private static final int MAX_AMOUNT_CHARS = 40;
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
     private final MessageDigest digest = Sha256.newDigest();
-    private final StringBuilder tokens = new StringBuilder(PURPOSE);
+    private final StringBuilder tokens = new StringBuilder(TYPICAL_CHARS).append(PURPOSE);
     private boolean isAmount;
 
     /// The element at whose start the reader stands.

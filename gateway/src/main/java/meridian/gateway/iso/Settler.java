@@ -116,12 +116,20 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             if (first >= inDoubt.size()) return CompletableFuture.allOf();
             CompletableFuture<?>[] some =
                     inDoubt.subList(first, Math.min(first + FETCHED_AT_ONCE, inDoubt.size())).stream()
-                            .map(i -> consultLedger(instructions.get(i))
+                            .map(i -> findOwner(instructions.get(i))
                                     .exceptionally(Attempt::unavailable)
                                     .thenAccept(found -> settlements[i] = found))
                             .toArray(CompletableFuture<?>[]::new);
             return CompletableFuture.allOf(some)
                     .thenComposeAsync(_ -> resolve(inDoubt, first + FETCHED_AT_ONCE), settler.executor);
+        }
+
+        /// What was not submitted gets no final answer from an unused id, so no node is asked to prove that.
+        private CompletableFuture<Settlement> findOwner(Instruction instruction) {
+            if (isSubmitted(instruction)) return consultLedger(instruction);
+            return gateway.known(instruction.id(), timeLeft())
+                    .thenCompose(known ->
+                            known.isPresent() ? consultLedger(instruction) : completedFuture(unused(instruction)));
         }
 
         /// An operation that only waits at this gateway can still be lost, so it makes no duplicate until it is

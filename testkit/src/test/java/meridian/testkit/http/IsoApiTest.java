@@ -180,6 +180,21 @@ class IsoApiTest {
     }
 
     @Test
+    void whatSubmitCannotMapKeepsItsIdAndIsRecognisedOnceItHasPaid() throws Exception {
+        String fields = "[{\"id\":\"%s\",\"content\":\"%s\",\"from\":\"B01-11\",\"amount\":\"1.00\","
+                .formatted(randomUUID(), "ab".repeat(32));
+        String unmapped = fields + "\"obstacle\":\"unknown_payee_account\"}]";
+        String path = "/v1/pacs.008/transactions?timeout_ms=60000";
+        ledger.awaitServing(GATEWAY);
+        assertTrue(ledger.asBank("B01", path, unmapped).text().contains("\"invalid\""));
+        assertTrue(ledger.asBank("B01", path, fields + "\"to\":\"B02-11\"}]")
+                .text()
+                .contains("\"applied\""));
+        assertTrue(ledger.asBank("B01", path, unmapped).text().contains("\"applied\""));
+        assertEquals("999.00", balance("B01-11"));
+    }
+
+    @Test
     void aRecallBesideAPaymentIsRejectedByName() throws Exception {
         String recall = "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'><FIToFIPmtCxlReq>"
                 + "<Assgnmt><Id>R1</Id></Assgnmt></FIToFIPmtCxlReq></Document>";
