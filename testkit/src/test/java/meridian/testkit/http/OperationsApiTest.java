@@ -6,6 +6,7 @@ import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -127,6 +128,36 @@ class OperationsApiTest {
         } finally {
             audit.setFilter(null);
         }
+    }
+
+    /// A generated client may throw on a field that the file does not name.
+    @Test
+    void theOpenApiFileNamesEveryFieldOfTheAnswers() throws Exception {
+        Answer paid = post("B03", "/v1/transfers", transfer(randomUUID(), "B03-1", "B03-2", "1"));
+        JsonNode feed = get("B03", "/v1/feed?from_height=" + paid.field("height") + "&").json();
+
+        assertDescribed("Outcome", paid.json());
+        assertDescribed("Outcome", get("B03", "/v1/transfers/" + paid.field("id") + "?").json());
+        assertDescribed("Failure", post("B03", "/v1/transfers", "{}").json());
+        assertDescribed("Error", get("B03", "/v1/transfers/" + randomUUID() + "?").json());
+        assertDescribed("Balance", get("B03", "/v1/accounts/B03-1?proof=true&").json());
+        assertDescribed("Feed", feed);
+        assertDescribed("FeedEntry", feed.path("entries").path(0));
+        assertDescribed("Ledger", get("B03", "/v1/ledger?").json());
+        assertDescribed("Status", ledger.asBank("B03", "/v1/status", null).json());
+    }
+
+    private static void assertDescribed(String schema, JsonNode answer) throws Exception {
+        String file = ledger.asBank("B03", "/openapi.yaml", null).text();
+        List<String> described = file.substring(file.indexOf("\n  schemas:"))
+                .lines()
+                .dropWhile(line -> !line.equals("    " + schema + ":"))
+                .skip(1)
+                .takeWhile(line -> line.isEmpty() || line.startsWith("     "))
+                .filter(line -> line.matches(" {8}\\w+:.*"))
+                .map(line -> line.substring(8, line.indexOf(':')))
+                .toList();
+        assertTrue(!answer.isEmpty() && described.containsAll(answer.propertyNames()), schema + " " + described + " " + answer);
     }
 
     private static void assertMissingScope(Answer answer) {
