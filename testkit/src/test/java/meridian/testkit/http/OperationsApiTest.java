@@ -5,8 +5,8 @@ import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
-
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -134,12 +134,15 @@ class OperationsApiTest {
     @Test
     void theOpenApiFileNamesEveryFieldOfTheAnswers() throws Exception {
         Answer paid = post("B03", "/v1/transfers", transfer(randomUUID(), "B03-1", "B03-2", "1"));
-        JsonNode feed = get("B03", "/v1/feed?from_height=" + paid.field("height") + "&").json();
+        JsonNode feed =
+                get("B03", "/v1/feed?from_height=" + paid.field("height") + "&").json();
 
         assertDescribed("Outcome", paid.json());
-        assertDescribed("Outcome", get("B03", "/v1/transfers/" + paid.field("id") + "?").json());
+        assertDescribed(
+                "Outcome", get("B03", "/v1/transfers/" + paid.field("id") + "?").json());
         assertDescribed("Failure", post("B03", "/v1/transfers", "{}").json());
-        assertDescribed("Error", get("B03", "/v1/transfers/" + randomUUID() + "?").json());
+        assertDescribed(
+                "Error", get("B03", "/v1/transfers/" + randomUUID() + "?").json());
         assertDescribed("Balance", get("B03", "/v1/accounts/B03-1?proof=true&").json());
         assertDescribed("Feed", feed);
         assertDescribed("FeedEntry", feed.path("entries").path(0));
@@ -157,7 +160,9 @@ class OperationsApiTest {
                 .filter(line -> line.matches(" {8}\\w+:.*"))
                 .map(line -> line.substring(8, line.indexOf(':')))
                 .toList();
-        assertTrue(!answer.isEmpty() && described.containsAll(answer.propertyNames()), schema + " " + described + " " + answer);
+        assertTrue(
+                !answer.isEmpty() && described.containsAll(answer.propertyNames()),
+                schema + " " + described + " " + answer);
     }
 
     private static void assertMissingScope(Answer answer) {
