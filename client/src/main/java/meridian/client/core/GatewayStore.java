@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -71,7 +72,8 @@ public interface GatewayStore {
     /// What the index holds for an id.
     ///
     /// @param sameFields whether the attempt that was looked up equals the recorded operation
-    record Entry(Outcome outcome, long height, int index, boolean sameFields) {}
+    /// @param kind null if release 1.0.0 indexed it
+    record Entry(Outcome outcome, @Nullable Kind kind, long height, int index, boolean sameFields) {}
 
     /// The index is unreadable, and must be rebuilt from the ledger.
     final class DamagedIndexException extends RuntimeException {

@@ -95,9 +95,14 @@ final class Parcel {
     }
 
     boolean isCancel(int slot) {
+        return kindAt(slot) == Kind.CANCEL;
+    }
+
+    Kind kindAt(int slot) {
         var cursor = new OperationCursor(0, operations);
         cursor.seek(offsets[slot]);
-        return cursor.next() && cursor.kind() == Kind.CANCEL;
+        cursor.next();
+        return cursor.kind();
     }
 
     /// Ends the gathering, and returns the packed operations.

@@ -22,7 +22,6 @@ import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.FeedSection;
-import org.jspecify.annotations.Nullable;
 
 /// Proven reads that never go backwards. Each holds at or above the [Floor] that it began with, which comes here as
 /// `minHeight`.
@@ -92,20 +91,18 @@ final class Reads {
     /// An outcome never changes, so the index answers for it. "Unused" needs a certified head with no batch unknown
     /// here, and only the writer knows what is on its way.
     CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos) {
-        Answer known = find(id);
-        if (known != null && certificates.height() >= minHeight) {
-            return completedFuture(new Lookup(known, certificates.height()));
-        }
+        Lookup known = find(id);
+        if (known.answer() != null && known.asOf() >= minHeight) return completedFuture(known);
         Supplier<CompletableFuture<Lookup>> again = () -> lookup(id, minHeight, deadlineNanos);
-        if (known == null && tenure.seeksWriter() && !tenure.isOpening()) {
+        if (known.answer() == null && tenure.seeksWriter() && !tenure.isOpening()) {
             return spare.lookUp(id, floor(minHeight), deadlineNanos)
                     .thenCompose(found -> found != null
                             ? completedFuture(found)
                             : later(deadlineNanos, "the bank's writer did not answer", again));
         }
         return head(minHeight, deadlineNanos).thenCompose(head -> {
-            Answer answer = find(id);
-            if (answer != null) return completedFuture(new Lookup(answer, certificates.height()));
+            Lookup found = find(id);
+            if (found.answer() != null) return completedFuture(found);
             long asOf = head.anchor.commit().height();
             if (tenure.knowsAllUpTo(head.proof.state().head())) return completedFuture(new Lookup(null, asOf));
             return later(deadlineNanos, "the gateway is behind its chain", again);
@@ -139,9 +136,8 @@ final class Reads {
         woken.forEach(pause -> pause.complete(true));
     }
 
-    @Nullable
-    Answer find(UUID id) {
-        return tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    Lookup find(UUID id) {
+        return tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
     }
 
     private long floor(long minHeight) {

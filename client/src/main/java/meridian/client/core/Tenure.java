@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import meridian.client.Answer;
 import meridian.client.GatewayState;
+import meridian.client.Lookup;
 import meridian.client.Reasons;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.protocol.chain.ChainHead;
@@ -149,19 +150,23 @@ final class Tenure implements BankChain.Listener {
         return sawAnotherWriter;
     }
 
-    /// What this gateway knows of an id, or null.
-    @Nullable
-    Answer find(long idHigh, long idLow) {
+    /// What this gateway knows of an id. The answer is null if that is nothing.
+    Lookup find(long idHigh, long idLow, long asOf) {
         long handle = outbox.ids().find(idHigh, idLow);
-        if (handle != OpenIds.ABSENT)
-            return outbox.ids().parcel(handle).answerAt(outbox.ids().slot(handle));
+        if (handle != OpenIds.ABSENT) {
+            Parcel parcel = outbox.ids().parcel(handle);
+            int slot = outbox.ids().slot(handle);
+            return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
+        }
         try {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
-            return entry == null ? null : Answer.certified(entry.outcome(), entry.height(), entry.index(), true);
+            if (entry != null)
+                return new Lookup(
+                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true), entry.kind(), asOf);
         } catch (DamagedIndexException e) {
             indexFailed(e);
-            return null;
         }
+        return new Lookup(null, asOf);
     }
 
     /// Whether [#find] knows every id on the chain up to this head.

@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import meridian.client.core.GatewayStore.Entry;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Outcome;
 
 /// Encodes an id's key and record in buffers that it reuses, so each thread needs its own.
@@ -13,6 +14,8 @@ import meridian.protocol.operation.Outcome;
 /// few bytes as it takes.
 final class IdRecords {
     static final int KEY_BYTES = 16;
+    private static final Kind[] KINDS = Kind.values();
+    private static final int INDEX_BITS = 17;
     private static final int FIXED_BYTES = 12;
 
     private final MessageDigest digest = Sha256.newDigest();
@@ -25,8 +28,9 @@ final class IdRecords {
         this.salt = ByteBuffer.allocate(Long.BYTES).putLong(salt).array();
     }
 
-    static int outcomeAndIndex(byte outcome, int index) {
-        return outcome << 24 | index;
+    /// An index needs 17 bits. The seven above it have the kind's code and one, or zero in a record of release 1.0.0.
+    static int outcomeAndIndex(byte outcome, Kind kind, int index) {
+        return outcome << 24 | (kind.ordinal() + 1) << INDEX_BITS | index;
     }
 
     ByteBuffer key(long idHigh, long idLow) {
@@ -51,7 +55,10 @@ final class IdRecords {
             height = height << Byte.SIZE | Byte.toUnsignedLong(value.get(at));
         }
         boolean sameFields = fingerprint(attempt, start, end) == value.getLong(0);
-        return new Entry(Outcome.of(value.get(Long.BYTES)), height, value.getInt(Long.BYTES) & 0xFFFFFF, sameFields);
+        int kindAndIndex = value.getInt(Long.BYTES) & 0xFFFFFF;
+        int kind = (kindAndIndex >> INDEX_BITS) - 1;
+        int index = kindAndIndex & ((1 << INDEX_BITS) - 1);
+        return new Entry(Outcome.of(value.get(Long.BYTES)), kind < 0 ? null : KINDS[kind], height, index, sameFields);
     }
 
     long fingerprint(byte[] packed, int start, int end) {

@@ -163,7 +163,8 @@ final class IdTable implements AutoCloseable {
             // Only a bank that signs batches by hand repeats an id, and its first outcome stands.
             if (!addition.allNew() && isKnown(run, hash, high, low)) continue;
             long fingerprint = forWriting.fingerprint(addition.operations(), operation.start(), operation.end());
-            int outcomeAndIndex = IdRecords.outcomeAndIndex(addition.outcomes()[i], addition.firstIndex() + i);
+            int outcomeAndIndex =
+                    IdRecords.outcomeAndIndex(addition.outcomes()[i], operation.kind(), addition.firstIndex() + i);
             run.add(
                     hash,
                     high,

@@ -18,6 +18,7 @@ import meridian.client.core.GatewayStore.Marker;
 import meridian.client.core.IdHash;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.operation.Outcome;
 import meridian.transport.process.StartupException;
@@ -58,8 +59,10 @@ class RocksStoreTest {
         }
         try (var store = open(data)) {
             assertEquals(marker(1, height), store.marker());
-            assertEquals(new Entry(Outcome.INSUFFICIENT_FUNDS, height, 120_000, true), find(store, 7, 50));
-            assertEquals(new Entry(Outcome.INSUFFICIENT_FUNDS, height, 120_000, false), find(store, 7, 51));
+            assertEquals(
+                    new Entry(Outcome.INSUFFICIENT_FUNDS, Kind.TRANSFER, height, 120_000, true), find(store, 7, 50));
+            assertEquals(
+                    new Entry(Outcome.INSUFFICIENT_FUNDS, Kind.TRANSFER, height, 120_000, false), find(store, 7, 51));
             assertNull(find(store, 8, 50));
         }
     }
@@ -72,7 +75,7 @@ class RocksStoreTest {
                     .join();
             store.add(new Addition(marker(3, 12), transfer(7, 70), new byte[1], 0, false))
                     .join();
-            assertEquals(new Entry(Outcome.APPLIED, 10, 0, true), find(store, 7, 50));
+            assertEquals(new Entry(Outcome.APPLIED, Kind.TRANSFER, 10, 0, true), find(store, 7, 50));
         }
     }
 
@@ -266,7 +269,8 @@ class RocksStoreTest {
     }
 
     private static void assertKnown(RocksStore store, long id) {
-        assertEquals(new Entry(Outcome.APPLIED, id / BATCH, (int) (id % BATCH), true), find(store, id, 1));
+        assertEquals(
+                new Entry(Outcome.APPLIED, Kind.TRANSFER, id / BATCH, (int) (id % BATCH), true), find(store, id, 1));
     }
 
     private RocksStore open(Path at) {

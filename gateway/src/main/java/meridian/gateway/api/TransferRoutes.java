@@ -10,6 +10,7 @@ import meridian.gateway.json.OrderForm;
 import meridian.gateway.json.Orders;
 import meridian.gateway.json.OutcomeJson;
 import meridian.gateway.json.Vocabulary;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
 import meridian.server.http.Response;
@@ -64,6 +65,9 @@ final class TransferRoutes {
         return Response.json(OutcomeJson.httpStatus(answer), json -> {
             json.writeStartObject();
             OutcomeJson.writeFields(json, call.request().pathParameter("id"), answer);
+            // Programs that look up transfers get the same fields as when they pay.
+            if (found.kind() != null && found.kind() != Kind.TRANSFER)
+                json.writeStringProperty("kind", found.kind().label());
             json.writeNumberProperty("as_of", found.asOf());
             json.writeEndObject();
         });

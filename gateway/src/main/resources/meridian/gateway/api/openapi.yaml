@@ -597,6 +597,7 @@ components:
         index: { type: [integer, "null"], description: The position among that block's operations. }
         replayed: { type: boolean, description: This is the outcome of an earlier attempt with the same id. }
         message: { type: string, description: "For `invalid`, the reason in words." }
+        kind: { type: string, description: "For a GET, the operation's kind, unless it is a transfer. An applied `hold` moved no money." }
         as_of: { type: integer, format: int64, description: "For a GET, the certified height at which this holds." }
         scope:
           type: string

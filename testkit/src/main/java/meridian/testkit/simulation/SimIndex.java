@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.core.GatewayStore;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 import meridian.testkit.simulation.machine.Dice;
@@ -61,7 +63,8 @@ final class SimIndex implements GatewayStore {
         Row row = rows.get(new UUID(idHigh, idLow));
         if (row == null) return null;
         boolean same = Arrays.equals(row.packed, 0, row.packed.length, packed, start, end);
-        return new Entry(row.outcome, row.height, row.index, same);
+        Kind kind = Operations.unpack(bank, row.packed).getFirst().kind();
+        return new Entry(row.outcome, kind, row.height, row.index, same);
     }
 
     @Override

@@ -154,6 +154,9 @@ class BusinessDayTest {
     }
 
     private void assertFate(String state, String id) throws Exception {
+        assertEquals(
+                "hold",
+                cluster.get("B01", "/v1/transfers/" + id + "?timeout_ms=60000").text("kind"));
         for (String bank : List.of("B01", "B02")) {
             var reply = cluster.get(
                     bank, "/v1/holds/" + id + "?payer_bank=B01&timeout_ms=60000&min_height=" + newestHeight());
