@@ -99,10 +99,14 @@ public final class FundingCommand extends CommandGroup {
         var requests = new ArrayList<Request>();
         for (String bank : approvers.banks) {
             OwnBank own = OwnBank.of(sending.dir.open(), bank);
-            Consent consent = signed.signedBy(own.treasuryKey(), own.domain());
-            ObjectNode json = operation(kind, sending, terms)
-                    .put("expires_ms", consent.expiresMs())
-                    .put("signature", consent.signature().toString());
+            ObjectNode json = operation(kind, sending, terms);
+            if (own.hasTreasuryKey() || own.cluster().genesis().rulesVersion() > 1 || approvers.until != null) {
+                Consent consent = signed.signedBy(own.treasuryKey(), own.domain());
+                json.put("expires_ms", consent.expiresMs()).put("signature", consent.signature().toString());
+            } else {
+                Terminal.note(bank + " has no treasury key, so its approval counts only under version 1 of the rules;"
+                        + " see 'meridian bank rotate-key treasury'");
+            }
             requests.add(new Request(bank, bank, json));
         }
         if (!approvers.onlyPrints) sending.send(requests.stream());

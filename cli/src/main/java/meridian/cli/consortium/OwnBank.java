@@ -67,10 +67,14 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         return Approval.of(subject, name, KeyFile.read(keyFile(Change.KeyKind.GOVERNANCE)), domain);
     }
 
+    public boolean hasTreasuryKey() {
+        return Files.exists(keyFile(Change.KeyKind.TREASURY));
+    }
+
     /// The key that approves money entering or leaving. No server reads it.
     public Signer treasuryKey() {
         Path file = keyFile(Change.KeyKind.TREASURY);
-        if (Files.exists(file)) return KeyFile.read(file);
+        if (hasTreasuryKey()) return KeyFile.read(file);
         throw new CommandFailure(file + " is missing; if " + name
                 + " has no treasury key, 'meridian bank rotate-key treasury' makes one");
     }
