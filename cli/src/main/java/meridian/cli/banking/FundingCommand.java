@@ -102,7 +102,8 @@ public final class FundingCommand extends CommandGroup {
             ObjectNode json = operation(kind, sending, terms);
             if (own.hasTreasuryKey() || own.cluster().genesis().rulesVersion() > 1 || approvers.until != null) {
                 Consent consent = signed.signedBy(own.treasuryKey(), own.domain());
-                json.put("expires_ms", consent.expiresMs()).put("signature", consent.signature().toString());
+                json.put("expires_ms", consent.expiresMs())
+                        .put("signature", consent.signature().toString());
             } else {
                 Terminal.note(bank + " has no treasury key, so its approval counts only under version 1 of the rules;"
                         + " see 'meridian bank rotate-key treasury'");

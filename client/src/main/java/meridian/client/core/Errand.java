@@ -9,6 +9,7 @@ import meridian.client.Answers;
 import meridian.client.Lookup;
 import meridian.client.Status;
 import meridian.client.Turn;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
@@ -106,7 +107,8 @@ sealed interface Errand extends Writable {
             if (lookup == null) return;
             out.bool(lookup.answer() != null);
             if (lookup.answer() != null) writeAnswer(out, lookup.answer());
-            out.u64(lookup.asOf());
+            Kind kind = lookup.kind();
+            out.optional(kind == null ? null : o -> o.u8(kind.ordinal())).u64(lookup.asOf());
         }
     }
 
@@ -121,7 +123,7 @@ sealed interface Errand extends Writable {
     }
 
     private static Lookup readLookup(Reader in) {
-        return new Lookup(in.optional(Errand::readAnswer), in.u64());
+        return new Lookup(in.optional(Errand::readAnswer), in.optional(kind -> kind.oneOf(Kind.values())), in.u64());
     }
 
     private static Answer readAnswer(Reader in) {

@@ -145,7 +145,9 @@ public final class Gateway implements Receiver {
         return call(
                 timeout,
                 deadline -> engine.reads.onceOpen(
-                        deadline, () -> completedFuture(Optional.ofNullable(engine.reads.find(id)))));
+                        deadline,
+                        () -> completedFuture(
+                                Optional.ofNullable(engine.reads.find(id).answer()))));
     }
 
     /// Looks an id up, and proves its outcome if it has one.

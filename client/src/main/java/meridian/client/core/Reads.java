@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import meridian.client.Answer;
 import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.LedgerFacts;

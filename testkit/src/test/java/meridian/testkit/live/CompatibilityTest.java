@@ -85,6 +85,11 @@ class CompatibilityTest {
             assertEquals("98750.00", live.balance("B01-1"), "the recorded id paid twice");
             assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
             assertEquals("97500.00", live.balance("B01-1"));
+            // It is still on version 1 of the rules, and its banks have no treasury keys.
+            live.run("funding approve-issue B01-1 5.00 --reference 02 --bank B01,B02,B03 --timeout 60")
+                    .succeeded();
+            live.run("funding issue B01-1 5.00 --reference 02 --timeout 60").succeeded();
+            assertEquals("97505.00", live.balance("B01-1"));
             assertEquals(403, live.post("B01", "/v1/snapshot", "").code(), "the recorded token only reads and pays");
             live.run("gateway backup B01 " + dir.resolve("by-the-new-token")).succeeded();
         }
