@@ -67,3 +67,18 @@ shares of holds, with the longest references, and two passed holds through 956,0
 | The bound for these tables | 1,159 |
 
 Full tables of approvals and references, and a snapshot on top, were not in that run: their bytes are arithmetic.
+
+## What it costs
+
+`bench-ledger --blocks 25000,250 --transfers 6000000` with a fixed heap of 4 GB, on twelve cores of a busy machine. The
+release and version 2 ran in turn, twice. Each figure is a block's p50 in milliseconds.
+
+| Case | Release | Version 2 |
+|---|---|---|
+| Execute 25,000 transfers | 7.70, 7.03 | 7.51, 7.01 |
+| Execute 250 | 0.77, 0.60 | 0.75, 0.50 |
+| Open 250 accounts | 0.28, 0.22 | 0.23, 0.19 |
+| Replay 250 | 0.14, 0.12 | 0.18, 0.15 |
+
+Execution is no slower. Replay was slower in both pairs, by 30 to 40 µs a block, and has not been profiled. The builds
+differ in more than the rules, so the cause may lie elsewhere. Look first at what each block now does at its end.
