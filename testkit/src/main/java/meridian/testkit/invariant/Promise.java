@@ -35,6 +35,10 @@ public enum Promise {
     READS_NEVER_GO_BACK,
     /// A process exits only for a cause that the scenario gave it.
     NO_NEEDLESS_STOP,
+    /// Every honest node gets a proof against a key that has shown honest members rival proposals.
+    CHEATS_ARE_PROVED,
+    /// Liars cannot make a block log grow much faster than the banks do.
+    BOUNDED_GROWTH,
     /// What a scenario waits for happens in time.
     PROGRESS;
 

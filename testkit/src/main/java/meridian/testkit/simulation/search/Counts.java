@@ -22,6 +22,7 @@ import meridian.testkit.simulation.SimNode;
 /// What some runs reached, which shows whether they were worth running.
 public record Counts(Map<Measure, Long> values) {
     public static final Counts NONE = new Counts(Map.of());
+    static final Counts ONE_SEED = new Counts(Map.of(Measure.SEEDS, 1L));
 
     @SuppressWarnings("ImmutableEnumChecker") // The functions hold no state.
     public enum Measure {
@@ -55,6 +56,11 @@ public record Counts(Map<Measure, Long> values) {
         SIMULATED_SECONDS(Long::sum),
         MESSAGES(Long::sum),
         STEPS(Long::sum),
+        /// Of any honest bank or act, beside liars that compose their messages.
+        LIARS_LONGEST_WAIT_MS(Math::max),
+        LIARS_LARGEST_LOG_KIB(Math::max),
+        /// Those that showed rival proposals.
+        LIARS_PROVED(Long::sum),
         /// Equal for equal runs, and so for equal ranges of seeds on the same build.
         FINGERPRINT((one, other) -> one ^ other);
 
@@ -71,7 +77,6 @@ public record Counts(Map<Measure, Long> values) {
 
     static Counts of(Consortium consortium, Duration resumption) {
         var values = new EnumMap<Measure, Long>(Measure.class);
-        values.put(Measure.SEEDS, 1L);
         values.put(Measure.VIEWS, consortium.checker().views());
         values.put(Measure.FEWEST_VIEWS, consortium.checker().views());
         values.put(Measure.BLOCKS, consortium.height());

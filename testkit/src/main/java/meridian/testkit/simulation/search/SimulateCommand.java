@@ -2,6 +2,7 @@ package meridian.testkit.simulation.search;
 
 import com.google.auto.service.AutoService;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
@@ -35,6 +36,13 @@ public final class SimulateCommand implements Subcommand {
     @Nullable
     Long only;
 
+    @Option(
+            names = "--plot",
+            paramLabel = "PLOT",
+            split = ",",
+            description = "Which of a seed's plots to run: ${COMPLETION-CANDIDATES} (default: all).")
+    List<Plot> plots = List.of(Plot.values());
+
     @Option(names = "--threads", paramLabel = "N", description = "Seeds at a time (default: one for each core).")
     int threads = Runtime.getRuntime().availableProcessors();
 
@@ -63,7 +71,7 @@ public final class SimulateCommand implements Subcommand {
         if (trace != null && only == null) throw new CommandFailure("--trace needs --seed");
         if (trace != null) System.setProperty(Trace.PROPERTY, trace);
         var progress = new Progress();
-        var sweep = only == null ? new Sweep(from, seeds, maxFailures) : new Sweep(only, 1, 1);
+        var sweep = only == null ? new Sweep(plots, from, seeds, maxFailures) : new Sweep(plots, only, 1, 1);
         Sweep.Result result = sweep.run(threads, soFar -> {
             showNewFailures(soFar);
             progress.report(() -> summary(soFar));

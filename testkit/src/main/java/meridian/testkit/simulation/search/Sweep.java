@@ -21,6 +21,7 @@ public final class Sweep {
 
     private record Job(long seed, long startedNanos) {}
 
+    private final List<Plot> plots;
     private final long endSeed;
     private final int maxFailures;
     private final SortedMap<Long, AssertionError> failures = new TreeMap<>();
@@ -31,7 +32,8 @@ public final class Sweep {
     /// Plans a sweep.
     ///
     /// @param maxFailures no further seed is begun after this many have failed
-    public Sweep(long firstSeed, long seeds, int maxFailures) {
+    public Sweep(List<Plot> plots, long firstSeed, long seeds, int maxFailures) {
+        this.plots = List.copyOf(plots);
         this.nextSeed = firstSeed;
         this.endSeed = firstSeed + seeds;
         this.maxFailures = maxFailures;
@@ -51,13 +53,17 @@ public final class Sweep {
         for (long seed = take(); seed < endSeed; seed = take()) {
             jobs.put(Thread.currentThread(), new Job(seed, System.nanoTime()));
             try {
-                passed(RandomRun.run(seed));
+                passed(play(seed));
             } catch (AssertionError failure) {
                 failed(seed, failure);
             } catch (RuntimeException | Error e) {
                 failed(seed, new AssertionError("seed " + seed + " could not be set up: " + e, e));
             }
         }
+    }
+
+    private Counts play(long seed) {
+        return plots.stream().map(plot -> plot.run(seed)).reduce(Counts.ONE_SEED, Counts::plus);
     }
 
     private boolean isStuck(Thread worker) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import meridian.testkit.simulation.search.Counts.Measure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +22,14 @@ class SeedsTest {
     }
 
     @Test
+    void theSameSeedComposesTheSameLies() {
+        assertEquals(Plot.LIARS.run(1000), Plot.LIARS.run(1000));
+    }
+
+    @Test
     void theFirstSeedsKeepEveryPromise() throws InterruptedException {
         int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
-        var result = new Sweep(0, SHARE, 1).run(threads, _ -> {});
+        var result = new Sweep(List.of(Plot.values()), 0, SHARE, 1).run(threads, _ -> {});
 
         if (!result.failures().isEmpty()) throw result.failures().firstEntry().getValue();
         assertEquals(SHARE, result.passed().get(Measure.SEEDS));

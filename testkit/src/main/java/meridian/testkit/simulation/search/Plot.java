@@ -1,0 +1,40 @@
+package meridian.testkit.simulation.search;
+
+import java.util.Locale;
+import java.util.function.Supplier;
+import meridian.testkit.simulation.Consortium;
+
+/// The stories that a seed tells, each on a consortium of its own.
+public enum Plot {
+    FAULTS,
+    LIARS;
+
+    /// Runs a seed to its end.
+    ///
+    /// @throws AssertionError if a promise is broken or anything throws, with the command that repeats it
+    public Counts run(long seed) {
+        return switch (this) {
+            case FAULTS -> RandomRun.run(seed);
+            case LIARS -> {
+                var run = new LiarsRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+        };
+    }
+
+    Counts explaining(long seed, Consortium consortium, Supplier<Counts> play) {
+        try {
+            return play.get();
+        } catch (RuntimeException | Error e) {
+            throw new AssertionError(
+                    "seed " + seed + " failed at " + consortium.now().toMillis() + " ms: " + e.getMessage()
+                            + "\nRepeat it with: ./meridian simulate --plot " + this + " --seed " + seed + " --trace",
+                    e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

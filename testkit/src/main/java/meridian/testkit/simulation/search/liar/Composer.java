@@ -1,0 +1,210 @@
+package meridian.testkit.simulation.search.liar;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signature;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.message.ClientMessage.Submit;
+import meridian.protocol.message.ConsensusMessage.FoundBlock;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Nullified;
+import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.ConsensusMessage.WantBatches;
+import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.protocol.message.EvidenceMessage;
+import meridian.protocol.message.Message;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Hands;
+import org.jspecify.annotations.Nullable;
+
+/// One liar. It lets its replica hear and say some part of what an honest one would, and adds a few [Habit]s.
+final class Composer implements Adversary {
+    private static final int ANCESTORS_LENT = 64;
+
+    private enum Doubts {
+        HONEST,
+        NEVER,
+        OF_EVERY_HONEST_LEADER
+    }
+
+    final Cabal cabal;
+    private final String name;
+    private final Taste taste;
+    private final Taste lasting;
+    private final Taste censorship;
+    private final List<Habit> habits;
+
+    /// The share of the kinds of message that it ignores, and of those that it holds back from some or all.
+    private final double deafness;
+
+    private final double reticence;
+
+    private @Nullable Hands hands;
+
+    Composer(Cabal cabal, String name, Taste taste) {
+        this.cabal = cabal;
+        this.name = name;
+        this.taste = taste;
+        this.lasting = taste.withoutWhims();
+        this.censorship = lasting.about("censors");
+        this.deafness = lasting.pick("deafness", List.of(0.0, 0.0, 0.0, 0.05, 0.3));
+        this.reticence = lasting.pick("reticence", List.of(0.0, 0.0, 0.0, 0.1, 0.5));
+        this.habits = IntStream.rangeClosed(1, (int) lasting.scale("habits", 1, 4))
+                .mapToObj(number -> new Habit(this, taste.about("#" + number)))
+                .toList();
+    }
+
+    static String kindOf(Message message) {
+        return message.getClass().getSimpleName();
+    }
+
+    static String nameOf(Peer peer) {
+        return switch (peer) {
+            case Peer.Node node -> node.name();
+            case Peer.Gateway gateway -> "gateway " + gateway.bank();
+        };
+    }
+
+    Hands hands() {
+        return requireNonNull(hands);
+    }
+
+    Remix remix() {
+        return new Remix(cabal.notebook, cabal.keys, hands(), taste.dice());
+    }
+
+    Branches branches() {
+        return new Branches(cabal, remix(), hands(), censorship);
+    }
+
+    /// Null while it has no seat.
+    @Nullable
+    Signed<Vote> sign(Vote vote) {
+        return cabal.keys.sign(cabal.keys.seatOf(name), vote);
+    }
+
+    @Override
+    public void steal(Signer identity) {
+        cabal.keys.stolen(name, identity);
+    }
+
+    @Override
+    public void start(Hands given) {
+        hands = given;
+        habits.forEach(Habit::start);
+    }
+
+    @Override
+    public boolean admits(Peer from, Message message, Hands given) {
+        cabal.notebook.heard(from, message);
+        habits.forEach(habit -> habit.incoming(from, message));
+        if (lasting.likes("ignores " + kindOf(message), deafness)) return false;
+        return switch (message) {
+            case Submit(var batch) -> !Branches.censors(censorship, batch);
+            case RelayedBatch(var batch) -> !Branches.censors(censorship, batch);
+            case OfferAct _ -> !Branches.censorsActs(censorship);
+            case WantBlock(var block)
+            when taste.likes("lends blocks", 0.8) -> {
+                lendBlock(from, block);
+                yield false;
+            }
+            case WantBatches want
+            when taste.likes("lends batches", 0.8) -> {
+                want.batches().forEach(hash -> lendBatch(from, hash));
+                yield false;
+            }
+            default -> true;
+        };
+    }
+
+    @Override
+    public void outgoing(Peer to, Message message, Hands given) {
+        cabal.notebook.said(message);
+        cabal.keys.said(message, given);
+        boolean replaced = false;
+        for (Habit habit : habits) replaced |= habit.outgoing(to, message);
+        if (replaced || (message instanceof EvidenceMessage && lasting.likes("is discreet", 0.8))) return;
+        if (message instanceof Nullified && doubts() != Doubts.HONEST && isLedByALiar()) return;
+        Message said = message instanceof Heartbeat beat ? withDoubts(beat) : message;
+        String kind = kindOf(message);
+        if (!lasting.likes("holds back " + kind, reticence)) send(to, said, 0);
+        else holdBack(to, said, taste.about(kind));
+    }
+
+    /// Sends what it composed itself, as far as its line allows.
+    void lie(Peer to, Message message, long delayMicros) {
+        if (!nameOf(to).equals(name) && cabal.mayAfford(message)) send(to, message, delayMicros);
+    }
+
+    private void send(Peer to, Message message, long delayMicros) {
+        if (delayMicros > 0) {
+            hands().after(Duration.of(delayMicros, ChronoUnit.MICROS), () -> send(to, message, 0));
+            return;
+        }
+        cabal.sent(name, to, message);
+        hands().send(to, message);
+    }
+
+    private void holdBack(Peer to, Message message, Taste kind) {
+        if (kind.likes("from some", 0.6) && kind.likes("not from " + nameOf(to), 0.5)) send(to, message, 0);
+        else if (kind.likes("for a while", 0.5)) send(to, message, kind.scale("micros", 1000, 2_000_000));
+    }
+
+    private Doubts doubts() {
+        return lasting.pick("doubts", List.of(Doubts.values()));
+    }
+
+    private boolean isLedByALiar() {
+        List<BlockHeader> proposed = cabal.notebook.proposed;
+        return !proposed.isEmpty()
+                && cabal.keys.holds(proposed.getLast().descent().proposer());
+    }
+
+    private Heartbeat withDoubts(Heartbeat beat) {
+        boolean suspects = switch (doubts()) {
+            case HONEST -> beat.suspects();
+            case NEVER -> false;
+            case OF_EVERY_HONEST_LEADER -> !isLedByALiar();
+        };
+        return new Heartbeat(
+                beat.epoch(),
+                beat.view(),
+                suspects,
+                beat.certifiedHeight(),
+                beat.sentNanos(),
+                beat.echoNanos(),
+                beat.wallMillis());
+    }
+
+    private void lendBlock(Peer to, Hash block) {
+        BlockHeader header = cabal.notebook.header(block);
+        for (int left = ANCESTORS_LENT; header != null && left > 0; left--) {
+            lie(to, new FoundBlock(header, signatureToLend(header)), 0);
+            header =
+                    header.height() > cabal.notebook.executedHeight + 1 ? cabal.notebook.header(header.parent()) : null;
+        }
+    }
+
+    private @Nullable Signature signatureToLend(BlockHeader header) {
+        Signed<Vote> fresh = taste.likes("signs on request", 0.3)
+                ? cabal.keys.sign(header.descent().proposer(), header.vote(Vote.Kind.PROPOSE))
+                : null;
+        return fresh != null ? fresh.signature() : cabal.notebook.signatures.get(header.hash());
+    }
+
+    private void lendBatch(Peer to, Hash hash) {
+        Batch batch = cabal.notebook.batch(hash);
+        if (batch != null) lie(to, new RelayedBatch(batch), 0);
+    }
+}
