@@ -67,9 +67,9 @@ final class Intake {
         return slot == null || !slot.ownResult;
     }
 
-    /// Only a COMMIT can contradict a stored block, and only a genuine one is worth a read.
+    /// Without its result a true statement would be passed on as a stray. Only a genuine one is worth a read.
     private void recallFor(Signed<?> signed, Place place, long nowNanos) {
-        if (!(signed.statement() instanceof Commit) || !isForgotten(place)) return;
+        if (!isForgotten(place)) return;
         TokenBucket signer =
                 recallsBySeat.computeIfAbsent(signed.seat(), _ -> new TokenBucket(RECALLS_PER_SECOND, BURST, nowNanos));
         if (!signer.hasTokens(nowNanos) || !charges.isGenuine(signed)) return;
