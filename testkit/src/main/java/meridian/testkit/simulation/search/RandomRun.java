@@ -1,5 +1,6 @@
 package meridian.testkit.simulation.search;
 
+import meridian.testkit.simulation.ImpatientCallers;
 import java.time.Duration;
 import java.util.List;
 import meridian.testkit.simulation.Consortium;
@@ -21,11 +22,13 @@ public final class RandomRun {
 
     private static final int EXTENDED_REMAINDER = 11;
     private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
+    private static final double SHARE_WITH_DUELS = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
 
     /// For those faults and the epilogue, so that they shift no other draw.
     private final Dice extras;
 
+    private final Dice duelling;
     private final boolean extended;
     private final boolean rushed;
     private final Dice dice;
@@ -36,6 +39,7 @@ public final class RandomRun {
     private RandomRun(long seed) {
         dice = new Dice(seed).fork().fork();
         extras = new Dice(~seed).fork();
+        duelling = new Dice(Long.reverse(seed)).fork();
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
         rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
         consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0, extended && extras.nextBoolean());
@@ -63,6 +67,8 @@ public final class RandomRun {
         if (rushed) Rush.start(stage, extras.fork());
         if (extended) stage.repeat(() -> extras.millis(50, 1000), () -> Governance.rotateGatewayKey(stage));
         if (extended) stage.repeat(() -> extras.millis(100, 1500), () -> ProcessFaults.holdUpALoop(stage));
+        var callers = new ImpatientCallers(consortium, duelling.fork());
+        if (duelling.chance(SHARE_WITH_DUELS)) Duels.start(stage, duelling, callers);
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
@@ -73,6 +79,7 @@ public final class RandomRun {
         consortium.note("ends for everyone");
         recovery.withEveryone();
         traffic.stop();
+        callers.stop();
         settle();
         if (extras.chance(SHARE_WITH_WORST_DAY)) WorstDay.strike(stage, extras);
         return Counts.of(consortium, resumed);
