@@ -29,6 +29,7 @@ class Deployment:
         layout = json.loads((folder / "cluster.json").read_text())
         self.nodes = {node["name"]: node for node in layout["nodes"]}
         self.gateways = layout["gateways"]
+        self.spares = layout.get("spares", [])
         self.host = layout.get("this_host")
         certificate = layout.get("certificate")
         self.tls = ssl.create_default_context(cafile=folder / certificate) if certificate else None

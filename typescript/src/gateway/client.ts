@@ -5,6 +5,7 @@ import { type Balance, verifyBalance } from "../proof/balance.js";
 import { type Receipt, verifyReceipt } from "../proof/receipt.js";
 import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
+import { Addresses } from "./addresses.js";
 import { Attempts } from "./attempts.js";
 import { type Floor, floorOf } from "./floor.js";
 import { decides, type HoldState, holdSchema, type Position } from "./hold.js";
@@ -67,6 +68,16 @@ export class GatewayError extends Error {
 }
 
 type Query = Record<string, string>;
+type Reply = { status: number; text: string };
+
+/** An array is answered 200 even by a gateway that is cut off. The other one would share only an overload. */
+function serves({ status, text }: Reply): boolean {
+  if (status !== 200 || !text.startsWith("[")) return status < 500;
+  const uncertified = z.array(uncertifiedSchema).nonempty().safeParse(parseJson(text)).data;
+  return uncertified?.some(({ reason }) => !UNSERVED.has(reason ?? "")) ?? true;
+}
+
+const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_force", "chain_stuck"]);
 
 /** Time for the gateway to fetch receipts and answer, after its own timeout. */
 const GRACE_MS = 10_000;
@@ -74,15 +85,13 @@ const GRACE_MS = 10_000;
 /** One bank's gateway, whose every final answer is checked against the genesis. A false one throws `Unproven`. */
 export class Gateway {
   readonly #options: GatewayOptions;
-  readonly #urls: string[];
+  readonly #addresses: Addresses;
   readonly #floor: Floor;
   readonly #attempts = new Attempts();
-  #current = 0;
 
   constructor(options: GatewayOptions) {
     this.#options = options;
-    this.#urls = [options.url].flat().map((url) => url.replace(/\/$/, ""));
-    if (this.#urls.length === 0) throw new RangeError("there is no gateway's url");
+    this.#addresses = new Addresses([options.url].flat());
     this.#floor = floorOf(options.genesis);
     this.#saw(options.minHeight ?? 0n);
   }
@@ -179,38 +188,28 @@ export class Gateway {
     return { ...proven, file: `${stringify(json, null, 2)}\n` };
   }
 
-  /**
-   * Stays with one gateway, and sends the same call to the next if that one is out of reach or cannot serve it.
-   * `paying` are the ids that the call may pay.
-   */
+  /** `paying` are the ids that the call may pay. */
   async #call(method: string, path: string, query: Query, body?: unknown, paying: string[] = []): Promise<unknown> {
-    const first = this.#current;
-    for (let tried = 1; ; tried++) {
-      const position = (first + tried - 1) % this.#urls.length;
-      const isLast = tried === this.#urls.length;
+    const reply = await this.#addresses.call(async (url, signal) => {
       for (const id of paying) this.#attempts.begin(id);
-      const reply = await this.#fetch(`${this.#urls[position]}/v1/${path}`, method, query, body).catch((error) => {
-        if (isLast) throw error;
-      });
-      if (reply === undefined) continue;
-      if (reply.status >= 400 && reply.status < 500) for (const id of paying) this.#attempts.refused(id);
-      if (reply.status >= 500 && !isLast) continue;
-      this.#current = position;
-      const answer = parseJson(reply.text);
-      const failure = failureSchema.safeParse(answer).data;
-      if (failure) throw new GatewayError(failure.error, failure.message);
-      return answer;
-    }
+      const got = await this.#fetch(`${url}/v1/${path}`, method, query, body, signal);
+      if (got.status >= 400 && got.status < 500) for (const id of paying) this.#attempts.refused(id);
+      return got;
+    }, serves);
+    const answer = parseJson(reply.text);
+    const failure = failureSchema.safeParse(answer).data;
+    if (failure) throw new GatewayError(failure.error, failure.message);
+    return answer;
   }
 
-  async #fetch(url: string, method: string, query: Query, body: unknown): Promise<{ status: number; text: string }> {
+  async #fetch(url: string, method: string, query: Query, body: unknown, unwanted: AbortSignal): Promise<Reply> {
     const { token, timeoutMs = 10_000 } = this.#options;
     const response = await fetch(`${url}?${new URLSearchParams({ ...query, timeout_ms: `${timeoutMs}` })}`, {
       method,
       headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
       body: stringify(body),
       redirect: "error",
-      signal: AbortSignal.timeout(timeoutMs + GRACE_MS),
+      signal: AbortSignal.any([unwanted, AbortSignal.timeout(timeoutMs + GRACE_MS)]),
     });
     return { status: response.status, text: await response.text() };
   }

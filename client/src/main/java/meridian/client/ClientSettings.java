@@ -5,7 +5,7 @@ import meridian.protocol.chain.Limits;
 
 /// A gateway's sizes and periods. They affect speed, never an answer's truth.
 ///
-/// @param spare follow the bank's chain, and write only after being told to take over
+/// @param spare do not open at the start, but only once a caller waits and no other gateway writes
 /// @param maxBatchOperations only a linked group makes a batch longer
 /// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once.
 ///     It stretches up to threefold while the ledger is slow

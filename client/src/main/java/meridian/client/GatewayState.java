@@ -7,9 +7,9 @@ public enum GatewayState {
     /// Indexing the bank's chain and having its opening batch certified. Writes wait.
     OPENING,
     WRITING,
-    /// Follows the bank's chain, ready to take over. Writes are answered `pending`.
+    /// Follows the bank's chain, forwards calls to the writer, and takes over if that fails.
     SPARE,
-    /// Another gateway took over. This one follows the chain like a spare.
+    /// A spare that was the writer until another gateway took over.
     SUPERSEDED,
     /// Holds proof that the ledger forked, and stays so across restarts.
     HALTED,

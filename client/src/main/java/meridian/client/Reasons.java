@@ -20,7 +20,7 @@ public final class Reasons {
     /// Pending: the ledger goes on, but for seconds has taken nothing of this bank's.
     public static final String CHAIN_STUCK = "chain_stuck";
 
-    /// Pending: another gateway writes for the bank, so this one cannot know about earlier attempts.
+    /// Pending: this gateway cannot reach the one that writes, and has no quorum with which to take over.
     public static final String NOT_THE_WRITER = "not_the_writer";
 
     /// Pending: this gateway was closed, lost its disk, or halted on proof of a fork.

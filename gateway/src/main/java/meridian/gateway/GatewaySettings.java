@@ -34,7 +34,7 @@ public record GatewaySettings(
     /// @param gatewayKey identifies the gateway to the nodes
     /// @param tokenFile holds the token for payments
     /// @param tokens the bank's further tokens
-    /// @param spare follows the bank's chain without writing, until it is told to take over
+    /// @param spare does not open when it starts, but only once a caller waits and no other gateway writes
     public record HostedBank(
             String bank, Path paymentKey, Path gatewayKey, Path tokenFile, List<Grant> tokens, boolean spare) {
         public HostedBank {

@@ -77,7 +77,7 @@ record BankGateways(Cluster cluster, String bank) {
         return spare;
     }
 
-    /// Every other gateway becomes a spare first, so that none takes the bank back when it restarts.
+    /// Every other gateway becomes a spare first, so that only this one opens unasked after an outage.
     void makeWriter(Entry next) throws IOException {
         for (Entry gateway : all()) {
             if (!gateway.equals(next) && isLocal(gateway)) setSpare(gateway, true);

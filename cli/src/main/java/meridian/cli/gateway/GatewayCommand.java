@@ -47,7 +47,7 @@ public final class GatewayCommand extends CommandGroup {
 
     @Command(
             name = "add-spare",
-            description = "Create and start a gateway that follows the bank's chain without writing.")
+            description = "Create and start a second gateway, which takes any call and writes if the first fails.")
     void addSpare(
             @Mixin Target target,
             @Option(names = "--port", paramLabel = "P", required = true, description = "For its HTTP API.") int port)
@@ -57,7 +57,9 @@ public final class GatewayCommand extends CommandGroup {
         Terminal.out().println(spare + " is a spare for " + target.bank + " at " + spare.url());
     }
 
-    @Command(name = "takeover", description = "Make one of the bank's gateways its writer, now and after restarts.")
+    @Command(
+            name = "takeover",
+            description = "Make one of the bank's gateways its writer now, and the one that opens after an outage.")
     void takeOver(
             @Mixin Target target,
             @Parameters(index = "1", paramLabel = "NAME", description = "Such as gateway-31.") String name)

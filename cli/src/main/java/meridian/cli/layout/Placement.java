@@ -15,7 +15,8 @@ import meridian.protocol.roster.Location;
 ///
 /// The base port is kept for a benchmark's hosts to meet at. Each process then has three: for its peers, for HTTP,
 /// and a spare.
-record Placement(int basePort, List<Spot> nodes, List<Spot> gateways, Map<String, String> sitesByHost) {
+record Placement(
+        int basePort, List<Spot> nodes, List<Spot> gateways, List<Spot> spares, Map<String, String> sitesByHost) {
     static final String LOOPBACK = "127.0.0.1";
     private static final String ONLY_SITE = "main";
     private static final int PORTS_PER_PROCESS = 3;
@@ -28,9 +29,9 @@ record Placement(int basePort, List<Spot> nodes, List<Spot> gateways, Map<String
         }
     }
 
-    /// The processes of each kind go round the hosts for that kind.
+    /// The processes of each kind go round the hosts for that kind. A gateway's twin is on the next host.
     static Placement of(Size size, int basePort, Function<ProcessKind, List<String>> hosts) {
-        int processes = size.cores() + size.standbys() + size.watchers() + size.gateways();
+        int processes = size.cores() + size.standbys() + size.watchers() + (size.spares() ? 2 : 1) * size.gateways();
         if (basePort < 1 || basePort > MAX_PORT - processes * PORTS_PER_PROCESS) {
             throw new CommandFailure("the base port is from 1 to " + (MAX_PORT - processes * PORTS_PER_PROCESS));
         }
@@ -51,7 +52,20 @@ record Placement(int basePort, List<Spot> nodes, List<Spot> gateways, Map<String
             }
         }
         int nodes = voters + size.watchers();
-        return new Placement(basePort, all.subList(0, nodes), all.subList(nodes, processes), Map.of());
+        int writers = nodes + size.gateways();
+        List<String> gatewayHosts = hosts.apply(ProcessKind.GATEWAY);
+        for (int i = 0; writers + i < processes; i++) {
+            String host = gatewayHosts.get((i + 1) % gatewayHosts.size());
+            var address = new Address(host, basePort + 1 + all.size() * PORTS_PER_PROCESS);
+            String name = ProcessKind.GATEWAY.nameOf(size.gateways() + i + 1);
+            all.add(new Spot(name, ProcessKind.GATEWAY, all.get(nodes + i).banks(), address));
+        }
+        return new Placement(
+                basePort,
+                all.subList(0, nodes),
+                all.subList(nodes, writers),
+                all.subList(writers, processes),
+                Map.of());
     }
 
     /// Takes the site of every host that has a core node or a standby, or of none.
@@ -64,7 +78,7 @@ record Placement(int basePort, List<Spot> nodes, List<Spot> gateways, Map<String
             if (!sites.isEmpty() && node.kind() != ProcessKind.WATCHER && !sites.containsKey(host))
                 throw new CommandFailure("--sites gives no site for " + host + ", which runs " + node.name());
         }
-        var placed = new Placement(basePort, nodes, gateways, sites);
+        var placed = new Placement(basePort, nodes, gateways, spares, sites);
         nodes.forEach(placed::locationOf);
         return placed;
     }
@@ -99,6 +113,7 @@ record Placement(int basePort, List<Spot> nodes, List<Spot> gateways, Map<String
     List<Spot> all() {
         var all = new ArrayList<>(nodes);
         all.addAll(gateways);
+        all.addAll(spares);
         return all;
     }
 

@@ -106,9 +106,27 @@ final class ProcessFiles {
         return entry(name, bank, http, Token.create(dir.resolve(name, TOKEN)));
     }
 
-    /// Returns an entry for each bank.
+    /// Makes the banks' tokens too, and returns an entry for each bank.
     List<Entry> writeGateway(String name, List<String> banks, Http http, Duration batchTick) throws IOException {
         var entries = new ArrayList<Entry>();
+        for (String bank : banks) {
+            BankTokens.createMissing(dir.resolve(BANKS, bank));
+            entries.add(entry(name, bank, http, Token.create(dir.resolve(BANKS, bank, TOKEN))));
+        }
+        writeGatewaySettings(name, banks, http, batchTick, false);
+        return entries;
+    }
+
+    /// A second gateway for the banks of these entries, with their keys and tokens.
+    List<Entry> writeSpare(String name, List<Entry> writers, Http http, Duration batchTick) throws IOException {
+        writeGatewaySettings(name, writers.stream().map(Entry::bank).toList(), http, batchTick, true);
+        return writers.stream()
+                .map(writer -> entry(name, writer.bank(), http, writer.token()))
+                .toList();
+    }
+
+    private void writeGatewaySettings(String name, List<String> banks, Http http, Duration batchTick, boolean spare)
+            throws IOException {
         var hosted = new ArrayList<HostedBank>();
         for (String bank : banks) {
             Path keys = UP.resolve(BANKS, bank);
@@ -118,15 +136,12 @@ final class ProcessFiles {
                     keys.resolve(GATEWAY_KEY),
                     keys.resolve(TOKEN),
                     Grant.standard(keys),
-                    false));
-            BankTokens.createMissing(dir.resolve(BANKS, bank));
-            entries.add(entry(name, bank, http, Token.create(dir.resolve(BANKS, bank, TOKEN))));
+                    spare));
         }
         var settings =
                 new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick);
         SecretFiles.createFolder(dir.resolve(name));
         DurableFiles.write(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
-        return entries;
     }
 
     /// A host's name may stand for an address that is not its own, as behind NAT, so it listens on all that are.

@@ -52,6 +52,7 @@ final class Sandbox {
         sandbox.writeGenesis(opening);
         boolean isLocal = placement.isLoopback();
         if (!isLocal) HttpCertificate.create(placement.hosts(), dir.resolve(CERTIFICATE), dir.resolve(CERTIFICATE_KEY));
+        List<Entry> gateways = sandbox.writeGateways();
         var file = new ClusterFile(
                 ClusterFile.VERSION,
                 GENESIS,
@@ -61,8 +62,8 @@ final class Sandbox {
                 isLocal ? null : CERTIFICATE,
                 isLocal ? Placement.LOOPBACK : null,
                 sandbox.writeNodes(),
-                sandbox.writeGateways(),
-                List.of());
+                gateways,
+                sandbox.writeSpares(gateways));
         var cluster = new Cluster(dir.toRealPath(), file);
         cluster.save();
         return cluster;
@@ -94,6 +95,17 @@ final class Sandbox {
         for (Spot gateway : placement.gateways())
             entries.addAll(files.writeGateway(gateway.name(), gateway.banks(), http(gateway), batchTick()));
         entries.sort(Comparator.comparing(Entry::bank));
+        return entries;
+    }
+
+    private List<Entry> writeSpares(List<Entry> writers) throws IOException {
+        var entries = new ArrayList<Entry>();
+        for (Spot spare : placement.spares()) {
+            var own = writers.stream()
+                    .filter(writer -> spare.banks().contains(writer.bank()))
+                    .toList();
+            entries.addAll(files.writeSpare(spare.name(), own, http(spare), batchTick()));
+        }
         return entries;
     }
 

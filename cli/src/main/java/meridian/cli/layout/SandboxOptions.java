@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Ports;
 import meridian.cli.cluster.ProcessKind;
 import meridian.cli.csv.Spellings;
@@ -50,6 +51,10 @@ final class SandboxOptions {
     @Nullable
     Integer gateways;
 
+    @Option(names = "--spare-gateways", description = "Give every bank a second gateway, in as many processes again.")
+    @Nullable
+    Boolean spareGateways;
+
     @Option(names = "--currency", paramLabel = "CODE", description = "Default: EUR.")
     @Nullable
     String currency;
@@ -69,7 +74,8 @@ final class SandboxOptions {
                 requireNonNullElse(cores, Size.USUAL_CORES),
                 requireNonNullElse(standbys, 7),
                 requireNonNullElse(watchers, 40),
-                requireNonNullElse(gateways, Math.min(defaultGateways, bankCount)));
+                requireNonNullElse(gateways, Math.min(defaultGateways, bankCount)),
+                requireNonNullElse(spareGateways, false));
     }
 
     int basePort() {
@@ -98,7 +104,10 @@ final class SandboxOptions {
         match(cluster, "--cores", cores, count(cluster, ProcessKind.CORE));
         match(cluster, "--standbys", standbys, count(cluster, ProcessKind.STANDBY));
         match(cluster, "--watchers", watchers, count(cluster, ProcessKind.WATCHER));
-        match(cluster, "--gateways", gateways, count(cluster, ProcessKind.GATEWAY));
+        match(cluster, "--gateways", gateways, (int)
+                cluster.gateways().stream().map(Entry::name).distinct().count());
+        if (Objects.equals(spareGateways, true) && cluster.file().spares().isEmpty())
+            throw mismatch(cluster, "no spare gateways");
         match(cluster, "--currency", currency, genesis.currency());
         match(cluster, "--base-port", basePort, cluster.file().basePort());
         if (accountsFile == null) return;

@@ -5,7 +5,9 @@ import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 
 /// How many banks and processes a sandbox has.
-public record Size(int banks, int cores, int standbys, int watchers, int gateways) {
+///
+/// @param spares each gateway process has a twin, which gives its banks a second gateway
+public record Size(int banks, int cores, int standbys, int watchers, int gateways, boolean spares) {
     public static final int USUAL_BANKS = 30;
     public static final int USUAL_CORES = 7;
 
@@ -20,7 +22,7 @@ public record Size(int banks, int cores, int standbys, int watchers, int gateway
         require(standbys >= 0 && watchers >= 0, "the number of standbys or watchers cannot be negative");
         require((long) cores + standbys <= banks, "each core node and standby needs a bank of its own, of " + banks);
         require(gateways >= 1 && gateways <= banks, "there is at least one gateway, and at most one for each bank");
-        long processes = (long) cores + standbys + watchers + gateways;
+        long processes = (long) cores + standbys + watchers + (spares ? 2L : 1L) * gateways;
         require(processes <= MAX_PROCESSES, "a sandbox has at most " + MAX_PROCESSES + " processes");
     }
 

@@ -56,8 +56,9 @@ public final class StartHostCommand implements Subcommand {
         var paths = new ArrayList<>(List.of(Sandbox.GENESIS, Sandbox.OPENING_BALANCES));
         if (layout.file().certificate() != null) paths.addAll(List.of(Sandbox.CERTIFICATE, Cluster.CERTIFICATE_KEY));
         layout.processesOn(host).forEach(process -> paths.add(process.name()));
-        for (Entry gateway : layout.gateways()) {
-            if (gateway.host().equals(host)) paths.add(Cluster.BANKS + "/" + gateway.bank());
+        for (Entry bank : layout.gateways()) {
+            if (layout.gatewaysOf(bank.bank()).stream()
+                    .anyMatch(gateway -> gateway.host().equals(host))) paths.add(Cluster.BANKS + "/" + bank.bank());
         }
         SecretFiles.createFolder(target);
         for (String path : paths) DurableFiles.copy(layout.dir().resolve(path), target.resolve(path));

@@ -1,15 +1,12 @@
 package meridian.cli.payment;
 
 import java.io.ByteArrayOutputStream;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.BankTokens;
@@ -17,6 +14,8 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
+import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.OutcomeJson;
@@ -40,14 +39,14 @@ public final class BankGateway {
 
     private final Cluster cluster;
     private final ClusterHttp http;
-    private final List<Entry> gateways;
-    private volatile int current;
+    private final Addresses addresses;
 
     public BankGateway(Cluster cluster, ClusterHttp http, String bank) {
         this.cluster = cluster;
         this.http = http;
-        this.gateways = cluster.gatewaysOf(bank);
+        List<Entry> gateways = cluster.gatewaysOf(bank);
         if (gateways.isEmpty()) throw new CommandFailure("unknown bank " + bank);
+        addresses = new Addresses(gateways);
     }
 
     /// A request's body, which can be made while an earlier request is being answered.
@@ -87,12 +86,18 @@ public final class BankGateway {
         String query = "?timeout_ms=" + wait.toMillis();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
         String path = body.path + query;
-        var attempts = new AtomicInteger();
-        byte[] response = exchange(gateway -> {
-            attempts.incrementAndGet();
-            return ClusterHttp.request(BankTokens.forScope(cluster, gateway, body.scope), path, wait.plus(SLACK))
-                    .POST(BodyPublishers.ofByteArray(body.json));
-        });
+        Addresses.Result<Outcomes> result =
+                addresses.call(gateway -> post(gateway, path, body, wait), Outcomes::showService, Outcomes::areRefused);
+        List<Answer> answers = result.value().answers;
+        http.raiseFloor(answers.stream().mapToLong(Answer::height).max().orElse(0));
+        if (result.hasOpenAttempt()) answers.replaceAll(Answer::besideOpenAttempt);
+        outcomes.accept(result.value().json);
+        return answers;
+    }
+
+    private Outcomes post(Entry gateway, String path, Body body, Duration wait) throws InterruptedException {
+        var request = ClusterHttp.request(BankTokens.forScope(cluster, gateway, body.scope), path, wait.plus(SLACK));
+        byte[] response = http.exchange(gateway, request.POST(BodyPublishers.ofByteArray(body.json)));
         var answers = new ArrayList<Answer>(body.count);
         try (JsonParser json = JSON.createParser(response)) {
             OutcomeJson.read(json, answers::add);
@@ -100,12 +105,7 @@ public final class BankGateway {
         if (answers.size() != body.count) {
             throw new CommandFailure("the gateway answered " + answers.size() + " of " + body.count + " transfers");
         }
-        http.raiseFloor(answers.stream().mapToLong(Answer::height).max().orElse(0));
-        if (attempts.get() > 1) answers.replaceAll(Answer::besideOpenAttempt);
-        // A gateway that could settle nothing is not worth staying with.
-        if (answers.stream().allMatch(answer -> answer.status().isOpen())) current = (current + 1) % gateways.size();
-        outcomes.accept(response);
-        return answers;
+        return new Outcomes(response, answers);
     }
 
     /// The file that `verify` checks.
@@ -126,25 +126,26 @@ public final class BankGateway {
     public byte[] get(String path) throws InterruptedException {
         long floor = http.floor();
         String atFloor = floor == 0 ? path : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor;
-        return exchange(gateway -> ClusterHttp.request(gateway, atFloor, SLACK));
+        return addresses
+                .call(
+                        gateway -> http.exchange(gateway, ClusterHttp.request(gateway, atFloor, SLACK)),
+                        _ -> true,
+                        _ -> true)
+                .value();
     }
 
-    /// Stays with one gateway, and makes the same call at the next if that one cannot serve it. If none can, it throws
-    /// the first one's failure.
-    private byte[] exchange(Function<Entry, HttpRequest.Builder> request) throws InterruptedException {
-        var failures = new ArrayList<RuntimeException>();
-        int first = current;
-        for (int step = 0; step < gateways.size(); step++) {
-            int position = (first + step) % gateways.size();
-            Entry gateway = gateways.get(position);
-            try {
-                byte[] response = http.exchange(gateway, request.apply(gateway));
-                current = position;
-                return response;
-            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
-                failures.add(e);
-            }
+    private record Outcomes(byte[] json, List<Answer> answers) {
+        /// The other gateway shares an overload, and may not share any other trouble.
+        boolean showService() {
+            return answers.stream().anyMatch(answer -> !answer.status().isOpen() || isBusy(answer.reason()));
         }
-        throw failures.getFirst();
+
+        boolean areRefused() {
+            return answers.stream().allMatch(answer -> answer.status() == Status.REFUSED);
+        }
+
+        private static boolean isBusy(String reason) {
+            return reason.equals(Reasons.OVERLOADED) || reason.equals(Reasons.TIMEOUT);
+        }
     }
 }

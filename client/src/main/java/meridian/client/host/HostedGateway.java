@@ -97,7 +97,7 @@ public final class HostedGateway implements AutoCloseable {
         return network;
     }
 
-    /// Completes when it first becomes the bank's writer.
+    /// Completes when it has first become the bank's writer, or has found another that is.
     public CompletableFuture<Void> opened() {
         return opened.copy();
     }
@@ -177,7 +177,7 @@ public final class HostedGateway implements AutoCloseable {
     private final class Events implements GatewayListener {
         @Override
         public void stateChanged(GatewayState state) {
-            if (state == GatewayState.WRITING) opened.complete(null);
+            if (state == GatewayState.WRITING || state == GatewayState.SPARE) opened.complete(null);
         }
 
         @Override

@@ -35,6 +35,11 @@ public final class BenchOptions {
             description = "With sdk (the default), this host's gateways run inside the benchmark until it ends.")
     Via via = Via.SDK;
 
+    @Option(
+            names = "--alone",
+            description = "With --via http: this host sends every bank's load, and no other takes part.")
+    boolean alone;
+
     @Option(names = "--warmup", paramLabel = "S", description = "Seconds before measuring (default: 2 to 20, by rate).")
     @Nullable
     Double warmupSeconds;
@@ -108,6 +113,7 @@ public final class BenchOptions {
         }
         require(batch >= 1 && batch <= MAX_BATCH, "--batch is from 1 to " + MAX_BATCH);
         require(absentBank == null || (via == Via.SDK && replay == null), "--without needs --via sdk, and no --replay");
+        require(!alone || via == Via.HTTP, "--alone needs --via http");
         require(stepMillis >= 10, "--step-ms is at least 10");
         require(readRate >= 0, "--reads cannot be negative");
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -13,6 +14,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Startup;
 import meridian.cli.csv.Spellings;
@@ -56,12 +58,17 @@ public final class Benchmark {
         this.onMeasuring = onMeasuring;
         spellings = Spellings.of(cluster.genesis());
         workload = new Workload(options, spellings);
-        if (cluster.localGateways().isEmpty()) throw new CommandFailure("bench runs on the hosts that have gateways");
+        if (banks().isEmpty()) throw new CommandFailure("bench runs on the hosts that have gateways, or with --alone");
     }
 
     /// Whether this host gets the result. The others only add their banks' load.
     public boolean reportsHere() {
-        return cluster.localGateways().contains(cluster.gateways().getFirst());
+        return banks().contains(cluster.gateways().getFirst());
+    }
+
+    /// Those whose load this host offers.
+    private List<Entry> banks() {
+        return options.alone ? cluster.gateways() : cluster.localGateways();
     }
 
     /// Throws [CommandFailure] if an answer was wrong or missing.
@@ -79,7 +86,7 @@ public final class Benchmark {
         Future<Balances> after;
         Traffic traffic;
         Transcript transcript;
-        try (var convener = new Convener(cluster);
+        try (var convener = new Convener(cluster, banks());
                 Doors doors = openDoors()) {
             Start start = start(present(before.get().accounts()));
             traffic = workload.traffic(start);
@@ -131,7 +138,8 @@ public final class Benchmark {
         if (options.via == BenchOptions.Via.SDK) return SdkDoors.open(cluster, options.batch, options.absentBank);
         new Startup(cluster).bringUp(cluster.localGatewayProcesses());
         boolean hasSingles = options.batch == 1 || options.readRate > 0;
-        return new HttpDoors(cluster, spellings, hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS);
+        return new HttpDoors(
+                cluster, banks(), spellings, hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS);
     }
 
     private Transcript drive(Doors doors, Traffic traffic, Start start)

@@ -46,11 +46,11 @@ final class Convener implements AutoCloseable {
     private final IoThreads threads = new IoThreads("convener", 1);
     private final @Nullable HttpServer server;
 
-    /// It listens only if other hosts have gateways too.
-    Convener(Cluster cluster) {
+    /// It listens only if other hosts offer the load of banks that are not its own.
+    Convener(Cluster cluster, List<Entry> own) {
         Entry first = cluster.gateways().getFirst();
         for (Entry gateway : cluster.gateways()) {
-            if (gateway.host().equals(first.host())) continue;
+            if (own.contains(gateway)) continue;
             arrivals.put(gateway.host(), new CompletableFuture<>());
             transcripts.put(gateway.host(), new CompletableFuture<>());
         }

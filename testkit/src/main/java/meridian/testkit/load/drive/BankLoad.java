@@ -60,6 +60,7 @@ final class BankLoad {
 
     void offerDue() {
         long nowNanos = nowNanos();
+        door.tend();
         resendDue(nowNanos);
         while (door.isFree()) {
             int limit = Math.min(pace.maxPerRequest(), traffic.count(index) - nextSequence);

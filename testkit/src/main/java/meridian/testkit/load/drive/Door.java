@@ -13,6 +13,9 @@ public interface Door {
     /// Asks for a proven balance. Some thread later calls one of the listener's methods.
     void read(long account, long minHeight, BalanceListener listener);
 
+    /// Called every fraction of a millisecond, for what a door must do by itself.
+    default void tend() {}
+
     interface BalanceListener {
         void answered(long minorUnits, long height);
 

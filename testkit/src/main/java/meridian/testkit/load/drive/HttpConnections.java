@@ -35,6 +35,8 @@ final class HttpConnections {
     /// they prolong it.
     private static final int MAX_DIALLING = 4;
 
+    private static final int WARM = 8;
+
     private final IoThreads threads;
     private final URI server;
     private final @Nullable SslContext tls;
@@ -43,6 +45,7 @@ final class HttpConnections {
     private final AtomicInteger busy = new AtomicInteger();
     private final AtomicInteger dialling = new AtomicInteger();
     private volatile long redialNanos = System.nanoTime();
+    private long warmedNanos = System.nanoTime();
 
     HttpConnections(IoThreads threads, URI server, @Nullable SslContext tls, int limit) {
         this.threads = threads;
@@ -54,6 +57,18 @@ final class HttpConnections {
     boolean isFree() {
         return !idle.isEmpty()
                 || (busy.get() < limit && dialling.get() < MAX_DIALLING && System.nanoTime() - redialNanos >= 0);
+    }
+
+    /// Keeps a few connections open, so that turning to this server costs no handshake.
+    void keepWarm() {
+        long now = System.nanoTime();
+        if (now - warmedNanos < REDIAL_AFTER_NANOS) return;
+        warmedNanos = now;
+        if (dialling.get() > 0 || busy.get() + idle.size() >= WARM) return;
+        var connection = new Connection();
+        connection.connected.addListener(dialled -> {
+            if (dialled.isSuccess()) idle.addLast(connection);
+        });
     }
 
     /// Calls `listener` once, on a socket thread, with null if no response came. The response is valid in that call.

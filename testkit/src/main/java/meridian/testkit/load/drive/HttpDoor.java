@@ -1,124 +1,165 @@
 package meridian.testkit.load.drive;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
-import java.io.InputStream;
-import java.net.URI;
-import java.util.UUID;
-import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.cli.csv.Spellings;
-import meridian.gateway.json.OutcomeJson;
-import meridian.protocol.json.Json;
-import meridian.protocol.operation.AccountId;
-import meridian.protocol.operation.Amount;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import meridian.client.Answer;
+import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.testkit.load.traffic.Traffic;
-import meridian.testkit.load.traffic.TransferFields;
-import meridian.transport.io.IoThreads;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
-/// A bank's gateway, through its HTTP API. The gateway verifies each certificate before it answers.
+/// A bank's gateways, through their HTTP API. It stays with one, and turns to the next when that one fails or has
+/// served nothing for a moment. What is unanswered is then sent there too, and the first outcome counts.
 final class HttpDoor implements Door {
-    private static final String TRANSFERS = "/v1/transfers?timeout_ms=10000";
+    /// Twice the usual wait across sites.
+    private static final long SILENCE_NANOS = 100_000_000;
 
-    private final HttpConnections connections;
-    private final Spellings spellings;
-    private final int bank;
-    private final String host;
-    private final String authorization;
-    private final TransferFields transfer = new TransferFields();
-    private final StringBuilder body = new StringBuilder();
+    private static final int MAX_PER_REQUEST = 10_000;
 
-    HttpDoor(IoThreads threads, Entry gateway, @Nullable SslContext tls, int maxConnections, Spellings spellings) {
-        URI url = URI.create(gateway.url());
-        this.connections = new HttpConnections(threads, url, tls, maxConnections);
-        this.spellings = spellings;
-        this.bank = spellings.bankIndex(gateway.bank());
-        this.host = url.getAuthority();
-        this.authorization = "Bearer " + gateway.token();
+    private static final class Call {
+        final HttpGateway.Transfers transfers;
+        final Reply reply;
+        final BitSet tried = new BitSet();
+        final BitSet underWay = new BitSet();
+        int unrefused;
+
+        Call(HttpGateway.Transfers transfers, Reply reply) {
+            this.transfers = transfers;
+            this.reply = reply;
+        }
+    }
+
+    private final List<HttpGateway> gateways;
+
+    // Guarded by this.
+    private final Set<Call> open = new LinkedHashSet<>();
+    private int current;
+    private long servedNanos;
+    private boolean hasMoved;
+
+    HttpDoor(List<HttpGateway> gateways) {
+        this.gateways = gateways;
     }
 
     @Override
     public boolean isFree() {
-        return connections.isFree();
+        return current().isFree();
     }
 
     @Override
     public void send(Traffic traffic, int firstSequence, int count, Reply reply) {
-        body.setLength(0);
-        for (int i = 0; i < count; i++) {
-            traffic.describe(bank, firstSequence + i, transfer);
-            if (count > 1) body.append(i == 0 ? '[' : ',');
-            body.append("{\"id\":\"").append(new UUID(transfer.idHigh, transfer.idLow));
-            appendAccount(body.append("\",\"from\":\""), transfer.from);
-            appendAccount(body.append("\",\"to\":\""), transfer.to);
-            body.append("\",\"amount\":\"")
-                    .append(spellings.format(transfer.amount))
-                    .append("\"}");
+        var call = new Call(new HttpGateway.Transfers(traffic, firstSequence, count), reply);
+        int position;
+        synchronized (this) {
+            if (open.isEmpty()) servedNanos = System.nanoTime();
+            open.add(call);
+            position = current;
+            begin(call, position);
         }
-        if (count > 1) body.append(']');
-        connections.send(request(HttpMethod.POST, TRANSFERS, body.toString()), response -> {
-            try {
-                if (response != null) readOutcomes(response, reply);
-            } finally {
-                reply.close();
-            }
-        });
+        post(position, List.of(call));
     }
 
     @Override
     public void read(long account, long minHeight, BalanceListener listener) {
-        String path = appendAccount(new StringBuilder("/v1/accounts/"), account)
-                .append("?min_height=")
-                .append(minHeight)
-                .toString();
-        connections.send(request(HttpMethod.GET, path, ""), response -> {
-            if (response == null || response.status().code() != 200) {
-                listener.failed();
-                return;
+        current().read(account, minHeight, listener);
+    }
+
+    @Override
+    public void tend() {
+        if (gateways.size() == 1) return;
+        gateways.forEach(HttpGateway::keepWarm);
+        List<Call> moving;
+        int position;
+        synchronized (this) {
+            long now = System.nanoTime();
+            int next = (current + 1) % gateways.size();
+            // The gateway that takes over is silent until its opening is certified, and is not left for one that was.
+            boolean isSilent = now - servedNanos >= SILENCE_NANOS && !open.isEmpty() && !awaitsAnswerFrom(next);
+            if (isSilent) current = next;
+            else if (!hasMoved) return;
+            hasMoved = false;
+            servedNanos = now;
+            position = current;
+            moving = untriedAt(position);
+        }
+        postTogether(position, moving);
+    }
+
+    private synchronized HttpGateway current() {
+        return gateways.get(current);
+    }
+
+    private boolean awaitsAnswerFrom(int position) {
+        return open.stream().anyMatch(call -> call.underWay.get(position));
+    }
+
+    private List<Call> untriedAt(int position) {
+        var calls = open.stream().filter(call -> !call.tried.get(position)).toList();
+        calls.forEach(call -> begin(call, position));
+        return calls;
+    }
+
+    private static void begin(Call call, int position) {
+        call.tried.set(position);
+        call.underWay.set(position);
+        call.unrefused++;
+    }
+
+    /// Each request may need a new connection, so few are made.
+    private void postTogether(int position, List<Call> calls) {
+        var request = new ArrayList<Call>();
+        int count = 0;
+        for (Call call : calls) {
+            if (count + call.transfers.count() > MAX_PER_REQUEST && count > 0) {
+                post(position, List.copyOf(request));
+                request.clear();
+                count = 0;
             }
-            JsonNode json = Json.parse(ByteBufUtil.getBytes(response.content()));
-            long balance = Amount.parseBalance(Json.text(json, "balance"), spellings.decimals());
-            listener.answered(balance, Json.integer(json, "height"));
+            request.add(call);
+            count += call.transfers.count();
+        }
+        if (count > 0) post(position, request);
+    }
+
+    private void post(int position, List<Call> calls) {
+        gateways.get(position).pay(calls.stream().map(call -> call.transfers).toList(), answers -> {
+            int start = 0;
+            for (Call call : calls) {
+                int end = start + call.transfers.count();
+                answered(position, call, end <= answers.size() ? answers.subList(start, end) : List.of());
+                start = end;
+            }
         });
     }
 
-    private StringBuilder appendAccount(StringBuilder text, long key) {
-        return text.append(spellings.banks().get(AccountId.bankOf(key)))
-                .append('-')
-                .append(AccountId.numberOf(key));
-    }
-
-    private FullHttpRequest request(HttpMethod method, String path, String content) {
-        var request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(content.getBytes(US_ASCII)));
-        request.headers()
-                .set(HttpHeaderNames.HOST, host)
-                .set(HttpHeaderNames.AUTHORIZATION, authorization)
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, content.length());
-        return request;
-    }
-
-    /// Takes one outcome or an array. An error that is no outcome leaves the transfers pending.
-    private static void readOutcomes(FullHttpResponse response, Reply reply) {
-        InputStream content = new ByteBufInputStream(response.content());
-        try (JsonParser json = JsonMapper.shared().createParser(content)) {
-            OutcomeJson.read(
-                    json, answer -> reply.add(answer.status(), answer.reason(), answer.height(), answer.index()));
+    private void answered(int position, Call call, List<Answer> answers) {
+        boolean isServed = answers.stream().anyMatch(HttpDoor::showsService);
+        synchronized (this) {
+            call.underWay.clear(position);
+            boolean isRefused = !answers.isEmpty() && answers.stream().allMatch(a -> a.status() == Status.REFUSED);
+            if (isRefused) call.unrefused--;
+            if (!open.contains(call)) return;
+            if (isServed) {
+                hasMoved |= position != current;
+                current = position;
+                servedNanos = System.nanoTime();
+            } else if (gateways.size() > 1) {
+                if (position == current) current = (current + 1) % gateways.size();
+                hasMoved |= !call.tried.get(current);
+                if (!call.underWay.isEmpty() || !call.tried.get(current)) return;
+            }
+            open.remove(call);
+            if (call.unrefused > (isRefused ? 0 : 1))
+                answers = answers.stream().map(Answer::besideOpenAttempt).toList();
         }
+        for (Answer answer : answers) call.reply.add(answer.status(), answer.reason(), answer.height(), answer.index());
+        call.reply.close();
+    }
+
+    /// The other gateway shares an overload, and may not share any other trouble.
+    private static boolean showsService(Answer answer) {
+        return !answer.status().isOpen() || answer.reason().equals(Reasons.OVERLOADED);
     }
 }

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,18 +20,19 @@ public final class HttpDoors implements Doors {
             new IoThreads("load-io", Math.clamp(Machine.current().cores() / 2, 1, 6));
     private final Map<Integer, Door> doors = new TreeMap<>();
 
-    /// Connections open as they are needed, up to `maxConnections` for each bank.
-    public HttpDoors(Cluster cluster, Spellings spellings, int maxConnections) throws IOException {
+    /// Connections open as they are needed, up to `maxConnections` for each of a bank's gateways.
+    public HttpDoors(Cluster cluster, List<Entry> banks, Spellings spellings, int maxConnections) throws IOException {
         Optional<Path> certificate = cluster.certificateFile();
         SslContext tls = certificate.isEmpty()
                 ? null
                 : SslContextBuilder.forClient()
                         .trustManager(certificate.get().toFile())
                         .build();
-        for (Entry gateway : cluster.localGateways()) {
-            doors.put(
-                    spellings.bankIndex(gateway.bank()),
-                    new HttpDoor(threads, gateway, tls, maxConnections, spellings));
+        for (Entry bank : banks) {
+            List<HttpGateway> gateways = cluster.gatewaysOf(bank.bank()).stream()
+                    .map(gateway -> new HttpGateway(threads, gateway, tls, maxConnections, spellings))
+                    .toList();
+            doors.put(spellings.bankIndex(bank.bank()), new HttpDoor(gateways));
         }
     }
 

@@ -16,7 +16,6 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
 import meridian.client.ClientSettings;
-import meridian.client.GatewayState;
 import meridian.client.core.Gateway;
 import meridian.gateway.GatewayProcess;
 import meridian.gateway.GatewaySettings;
@@ -84,7 +83,8 @@ public final class SdkDoors implements Doors {
         var _ = process.failure().thenAccept(cause -> Terminal.note(entry + " stopped: " + Causes.describe(cause)));
         for (String bank : process.banks()) {
             Gateway gateway = process.gateway(bank);
-            if (gateway.status().state() != GatewayState.SPARE) doors.put(gateway.bank(), new SdkDoor(gateway));
+            if (!cluster.gatewayOf(bank).orElseThrow().name().equals(entry.name())) continue;
+            doors.put(gateway.bank(), new SdkDoor(gateway));
         }
     }
 

@@ -1,0 +1,113 @@
+package meridian.cli.payment;
+
+import java.net.ConnectException;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
+import org.jspecify.annotations.Nullable;
+
+/// A bank's gateways, of which any takes any call. It stays with the one that serves, and makes the same call at the
+/// next as soon as that one fails or has been silent for a moment. Any thread may call.
+final class Addresses {
+    /// A command's first call spends a third of this on loading classes.
+    private static final Duration SILENCE = Duration.ofMillis(300);
+
+    interface Call<T> {
+        T at(Entry gateway) throws InterruptedException;
+    }
+
+    /// What came back, and whether another attempt was made that may have had its effect.
+    record Result<T>(T value, boolean hasOpenAttempt) {}
+
+    private record Ending<T>(
+            int position, @Nullable T value, @Nullable RuntimeException failure) {}
+
+    private final List<Entry> gateways;
+    private volatile int current;
+    private volatile long servedNanos = System.nanoTime();
+
+    Addresses(List<Entry> gateways) {
+        this.gateways = gateways;
+    }
+
+    /// Returns the first value that `serves`, or else the first at all. With none, it throws the first failure.
+    ///
+    /// @param didNothing whether a value shows that its attempt had no effect
+    <T> Result<T> call(Call<T> call, Predicate<T> serves, Predicate<T> didNothing) throws InterruptedException {
+        if (gateways.size() == 1) return new Result<>(call.at(gateways.getFirst()), false);
+        BlockingQueue<Ending<T>> coming = new LinkedBlockingQueue<>();
+        var attempts = new ArrayList<Thread>();
+        var ended = new ArrayList<Ending<T>>();
+        int first = current;
+        try {
+            while (ended.size() < gateways.size()) {
+                if (attempts.size() < gateways.size())
+                    attempts.add(start(call, (first + attempts.size()) % gateways.size(), coming));
+                Ending<T> next = attempts.size() < gateways.size() ? beforeSilence(coming) : coming.take();
+                if (next == null) continue;
+                ended.add(next);
+                if (next.value != null && serves.test(next.value)) {
+                    current = next.position;
+                    servedNanos = System.nanoTime();
+                    return resultOf(next, ended, attempts.size(), didNothing);
+                }
+                if (isFinal(next) && attempts.size() == 1) break;
+            }
+        } finally {
+            attempts.forEach(Thread::interrupt);
+        }
+        Ending<T> best =
+                ended.stream().filter(each -> each.value != null).findFirst().orElse(ended.getFirst());
+        return resultOf(best, ended, attempts.size(), didNothing);
+    }
+
+    /// Calls that are served meanwhile show that the gateway is only busy.
+    private <T> @Nullable Ending<T> beforeSilence(BlockingQueue<Ending<T>> coming) throws InterruptedException {
+        for (long leftNanos = SILENCE.toNanos(); leftNanos > 0; ) {
+            Ending<T> next = coming.poll(leftNanos, TimeUnit.NANOSECONDS);
+            if (next != null) return next;
+            leftNanos = servedNanos + SILENCE.toNanos() - System.nanoTime();
+        }
+        return null;
+    }
+
+    private <T> Thread start(Call<T> call, int position, BlockingQueue<Ending<T>> coming) {
+        return Thread.startVirtualThread(() -> {
+            try {
+                coming.add(new Ending<>(position, call.at(gateways.get(position)), null));
+            } catch (RuntimeException e) {
+                coming.add(new Ending<>(position, null, e));
+            } catch (InterruptedException _) {
+                // Another gateway has answered.
+            }
+        });
+    }
+
+    private static <T> Result<T> resultOf(
+            Ending<T> chosen, List<Ending<T>> ended, int attempts, Predicate<T> didNothing) {
+        if (chosen.value == null) throw requireNonNull(chosen.failure);
+        long harmless = ended.stream()
+                .filter(each -> each.position != chosen.position)
+                .filter(each -> each.value != null ? didNothing.test(each.value) : isFinal(each) || wasNeverSent(each))
+                .count();
+        return new Result<>(chosen.value, attempts - 1 > harmless);
+    }
+
+    private static boolean wasNeverSent(Ending<?> ending) {
+        return ending.failure != null && ending.failure.getCause() instanceof ConnectException;
+    }
+
+    /// The gateway turned the call itself down, as another would.
+    private static boolean isFinal(Ending<?> ending) {
+        return ending.failure != null
+                && !(ending.failure instanceof ClusterHttp.Unanswered || ending.failure instanceof ClusterHttp.NotNow);
+    }
+}

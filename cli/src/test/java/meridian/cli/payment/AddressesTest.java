@@ -1,0 +1,48 @@
+package meridian.cli.payment;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import meridian.cli.cluster.ClusterFile.Entry;
+import org.junit.jupiter.api.Test;
+
+class AddressesTest {
+    private final Addresses addresses = new Addresses(List.of(gateway("first"), gateway("second")));
+    private final List<String> asked = new CopyOnWriteArrayList<>();
+
+    @Test
+    void aFrozenGatewayIsPassedOverAndItsAttemptStaysOpen() throws InterruptedException {
+        var frozen = new CountDownLatch(1);
+        Addresses.Call<String> call = gateway -> {
+            if (gateway.name().equals("first")) frozen.await();
+            return gateway.name();
+        };
+
+        assertEquals(new Addresses.Result<>("second", true), addresses.call(call, _ -> true, _ -> false));
+    }
+
+    @Test
+    void aGatewayThatIsCutOffIsLeftForOneThatServes() throws InterruptedException {
+        Addresses.Call<String> call = gateway -> {
+            asked.add(gateway.name());
+            return gateway.name().equals("first") ? "refused" : "applied";
+        };
+
+        assertEquals("applied", addresses.call(call, "applied"::equals, "refused"::equals).value());
+        asked.clear();
+        addresses.call(call, "applied"::equals, "refused"::equals);
+        assertEquals("second", asked.getFirst());
+    }
+
+    @Test
+    void whatBothGatewaysRefuseIsRefused() throws InterruptedException {
+        assertEquals(
+                new Addresses.Result<>("refused", false), addresses.call(_ -> "refused", _ -> false, "refused"::equals));
+    }
+
+    private static Entry gateway(String name) {
+        return new Entry(name, "B01", "here", "data", "pid", "http://" + name, "token");
+    }
+}

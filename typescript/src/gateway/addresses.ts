@@ -1,0 +1,80 @@
+/** Twice the usual wait across sites. */
+const SILENCE_MS = 100;
+
+/** An attempt that breaks off may still apply, so a clear answer is not traded for one at a gateway that just did. */
+const DOWN_MS = 1000;
+
+type Ending<T> = { position: number } & ({ value: T } | { failure: unknown });
+
+/**
+ * A bank's gateways, of which any takes any call. It stays with the one that serves, and makes the same call at the
+ * next as soon as that one fails or has served nothing for a moment.
+ */
+export class Addresses {
+  readonly #urls: string[];
+  readonly #failedAt = new Map<number, number>();
+  #current = 0;
+  #servedAt = 0;
+
+  constructor(urls: readonly string[]) {
+    if (urls.length === 0) throw new RangeError("there is no gateway's url");
+    this.#urls = urls.map((url) => url.replace(/\/$/, ""));
+  }
+
+  /** The first value that `serves`, or else the last at all. With none, it throws the last failure. */
+  async call<T>(
+    attempt: (url: string, unwanted: AbortSignal) => Promise<T>,
+    serves: (value: T) => boolean,
+  ): Promise<T> {
+    const over = new AbortController();
+    const underWay = new Map<number, Promise<Ending<T>>>();
+    const untried = this.#urls.map((_, step) => (this.#current + step) % this.#urls.length);
+    let best: Ending<T> | undefined;
+    try {
+      while (untried.length > 0 || underWay.size > 0) {
+        const position = untried.shift();
+        if (position !== undefined && best && "value" in best && this.#isDown(position)) continue;
+        if (position !== undefined) {
+          const ending = attempt(`${this.#urls[position]}`, over.signal).then(
+            (value) => ({ position, value }),
+            (failure: unknown) => ({ position, failure }),
+          );
+          underWay.set(position, ending);
+        }
+        const ending = await this.#next([...underWay.values()], untried.length > 0);
+        if (ending === undefined) continue;
+        underWay.delete(ending.position);
+        if ("value" in ending && serves(ending.value)) {
+          this.#current = ending.position;
+          this.#servedAt = performance.now();
+          return ending.value;
+        }
+        if ("failure" in ending) this.#failedAt.set(ending.position, performance.now());
+        if ("value" in ending || best === undefined || "failure" in best) best = ending;
+      }
+    } finally {
+      over.abort();
+    }
+    if (best === undefined || "failure" in best) throw best?.failure;
+    this.#current = best.position;
+    return best.value;
+  }
+
+  #isDown(position: number): boolean {
+    return performance.now() - (this.#failedAt.get(position) ?? -DOWN_MS) < DOWN_MS;
+  }
+
+  /** Undefined after a silence. Calls that are served meanwhile show that the gateway is only busy. */
+  async #next<T>(endings: Promise<T>[], mindsSilence: boolean): Promise<T | undefined> {
+    if (!mindsSilence) return Promise.race(endings);
+    for (let leftMs = SILENCE_MS; leftMs > 0; leftMs = this.#servedAt + SILENCE_MS - performance.now()) {
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      const silence = new Promise<undefined>((resolve) => {
+        timer = setTimeout(() => resolve(undefined), leftMs);
+      });
+      const ending = await Promise.race([...endings, silence]).finally(() => clearTimeout(timer));
+      if (ending !== undefined) return ending;
+    }
+    return undefined;
+  }
+}
