@@ -1,8 +1,8 @@
 package meridian.cli.payment;
 
-import java.net.ConnectException;
 import static java.util.Objects.requireNonNull;
 
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -30,7 +30,9 @@ class AddressesTest {
             return gateway.name().equals("first") ? "refused" : "applied";
         };
 
-        assertEquals("applied", addresses.call(call, "applied"::equals, "refused"::equals).value());
+        assertEquals(
+                "applied",
+                addresses.call(call, "applied"::equals, "refused"::equals).value());
         asked.clear();
         addresses.call(call, "applied"::equals, "refused"::equals);
         assertEquals("second", asked.getFirst());
@@ -39,7 +41,8 @@ class AddressesTest {
     @Test
     void whatBothGatewaysRefuseIsRefused() throws InterruptedException {
         assertEquals(
-                new Addresses.Result<>("refused", false), addresses.call(_ -> "refused", _ -> false, "refused"::equals));
+                new Addresses.Result<>("refused", false),
+                addresses.call(_ -> "refused", _ -> false, "refused"::equals));
     }
 
     private static Entry gateway(String name) {

@@ -1,9 +1,9 @@
 package meridian.testkit.simulation.search;
 
-import meridian.testkit.simulation.ImpatientCallers;
 import java.time.Duration;
 import java.util.List;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.ImpatientCallers;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
