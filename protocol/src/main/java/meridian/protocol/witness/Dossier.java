@@ -70,6 +70,11 @@ final class Dossier {
         return known != null && known.statement().equals(statement) ? known : null;
     }
 
+    @Nullable
+    Signed<?> proposalAt(long view, long height) {
+        return strays.get(new Position(Vote.Kind.PROPOSE, view, height));
+    }
+
     /// @param currentView the entries that are farthest from it make room
     void add(Signed<?> stray, long currentView) {
         strays.put(keyOf(stray.statement()), stray);

@@ -6,9 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.message.ConsensusMessage.FoundBlock;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.EvidenceMessage.Acknowledge;
 import meridian.protocol.message.EvidenceMessage.Dispute;
@@ -25,6 +28,7 @@ import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /// Makes any two conflicting signatures meet, whoever each was shown to.
@@ -57,6 +61,7 @@ public final class Witness implements Receiver {
     private final Examiner examiner;
     private final Tracer tracer;
     private final LastVotes lastVotes;
+    private final Parents parents;
     private final VoteTracer voteTracer;
     private final Gossip gossip;
 
@@ -90,6 +95,7 @@ public final class Witness implements Receiver {
             mustReportNow = true;
         });
         lastVotes = new LastVotes(charges, host);
+        parents = new Parents(dossiers, charges);
         examiner = new Examiner(
                 settings,
                 frontier,
@@ -99,7 +105,7 @@ public final class Witness implements Receiver {
                 senders,
                 new ForkFinder(dossiers, charges, senders, errands, host),
                 lastVotes,
-                stray -> gossip.strays.add(stray, loop.nanoTime()));
+                this::spread);
         intake = new Intake(frontier, window, dossiers, charges, errands, this::hasten, loop.nanoTime());
         tracer = new Tracer(loop, window, dossiers, charges, errands, host);
         voteTracer = new VoteTracer(loop, frontier, window, dossiers, charges, lastVotes, errands, host);
@@ -176,10 +182,22 @@ public final class Witness implements Receiver {
         if (message instanceof EvidenceMessage evidence) {
             return inbox.offer(from, Math.max(bytes, 2L * message.encoded().length), () -> read(from, evidence));
         }
-        // The message itself may be megabytes of blocks, so the task must not hold on to it.
         return statements.isEmpty()
-                || inbox.offer(from, bytes, () -> file(statements, from))
+                || inbox.offer(from, bytes, filing(from, message, statements))
                 || !senders.isMember(from);
+    }
+
+    /// The message itself may be megabytes of blocks, so the task must not hold on to it.
+    private Runnable filing(Peer from, Message message, List<Signed<?>> statements) {
+        Proposal proposal =
+                message instanceof FoundBlock found ? found.proposal() : message instanceof Proposal it ? it : null;
+        if (proposal == null || !senders.isMember(from)) return () -> file(statements, from);
+        Signed<Vote> signed = proposal.signed();
+        CompactHeader header = proposal.header().compact();
+        return () -> {
+            file(statements, from);
+            parents.proposed(from, signed, header);
+        };
     }
 
     @Override
@@ -244,6 +262,11 @@ public final class Witness implements Receiver {
                 new Dispute(commits.get().stream().filter(charges::isGenuine).toList()));
     }
 
+    private void spread(Signed<?> stray) {
+        gossip.strays.add(stray, loop.nanoTime());
+        parents.compareWithChild(stray);
+    }
+
     private void hasten(Signed<?> proposal) {
         examiner.hasten(proposal, loop.nanoTime());
         mustReportNow = true;
@@ -261,6 +284,7 @@ public final class Witness implements Receiver {
         errands.runNext();
         window.expire(nowNanos);
         dossiers.expire();
+        parents.expire();
         gossip.strays.dropBefore(nowNanos - settings.retention().toNanos());
         gossip.flush(nowNanos);
     }

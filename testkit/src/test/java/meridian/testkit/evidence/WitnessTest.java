@@ -22,8 +22,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Peaks;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Nullify;
@@ -33,6 +37,8 @@ import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.evidence.Witnesses.Party;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Two members, a standby, a watcher and two gateways. The watcher hears only from the standby.
 class WitnessTest {
@@ -90,6 +96,21 @@ class WitnessTest {
         two.sees(signed(rivalVote(PROPOSE, 1, 5), 0));
         world.pass(ofMillis(60));
         assertEquals(List.of("core-1 two_blocks"), one.findings());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void proposalsThatDoNotJoinAreProvedThoughNoMemberHasBoth(boolean childFirst) {
+        Runnable lower = () -> one.sees(signed(vote(Vote.Kind.PROPOSE, 1, 5), 2));
+        BlockHeader child = new ChainEnd(1, 1, 5, Hash.ZERO, Peaks.EMPTY.with(Hash.ZERO), Hash.ZERO, 2)
+                .child(0, List.of(), List.of());
+        var proposal =
+                new Proposal(child, signed(child.vote(Vote.Kind.PROPOSE), 2).signature());
+        Runnable higher = () -> two.witness.receive(new Peer.Node("core-3"), proposal);
+        (childFirst ? higher : lower).run();
+        world.pass(ofSeconds(3));
+        (childFirst ? lower : higher).run();
+        assertProvedWithinFiveSeconds("core-3 two_branches");
     }
 
     @Test

@@ -44,6 +44,12 @@ class SeedsTest {
         assertLongEnough(RandomRun.run(seed));
     }
 
+    @ParameterizedTest
+    @CsvFileSource(resources = "failed-liars.txt")
+    void liarsThatOnceBrokeAPromiseNoLongerDo(long seed) {
+        assertTrue(Plot.LIARS.run(seed).get(Measure.LIARS_LONGEST_WAIT_MS) > 0);
+    }
+
     private static void assertLongEnough(Counts counts) {
         assertTrue(counts.get(Measure.FEWEST_VIEWS) >= RandomRun.MIN_VIEWS);
         assertTrue(counts.get(Measure.FEWEST_BLOCKS) >= RandomRun.MIN_BLOCKS);

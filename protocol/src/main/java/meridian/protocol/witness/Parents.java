@@ -1,0 +1,85 @@
+package meridian.protocol.witness;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import meridian.protocol.chain.CompactHeader;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.evidence.Fork;
+import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
+import org.jspecify.annotations.Nullable;
+
+/// The headers of each member's latest proposals, valid or not. A PROPOSE does not name its block's parent, so only the
+/// receiver of a header can tell that it does not stand on the proposal below it. That one comes from its signer too,
+/// or
+/// as a stray from whoever was shown it.
+final class Parents {
+    /// Four seconds of the quickest leader, and a stray takes one to arrive.
+    private static final int KEPT_EACH = 1024;
+
+    private record Position(long epoch, long view, long height) {
+        static Position of(Vote vote, int above) {
+            return new Position(vote.epoch(), vote.view(), vote.height() + above);
+        }
+    }
+
+    /// Its signature is not checked.
+    private record Shown(Signed<Vote> signed, CompactHeader header) {}
+
+    private final Dossiers dossiers;
+    private final Charges charges;
+    private final Map<String, SequencedMap<Position, Shown>> byMember = new HashMap<>();
+
+    Parents(Dossiers dossiers, Charges charges) {
+        this.dossiers = dossiers;
+        this.charges = charges;
+    }
+
+    /// Takes a proposal, if it comes from its proposer.
+    void proposed(Peer from, Signed<Vote> signed, CompactHeader header) {
+        String proposer = proposerOf(signed);
+        if (proposer == null || !from.equals(new Peer.Node(proposer))) return;
+        var kept = byMember.computeIfAbsent(proposer, _ -> new LinkedHashMap<>());
+        var shown = new Shown(signed, header);
+        Vote vote = signed.statement();
+        kept.merge(Position.of(vote, 0), shown, (old, _) -> charges.isGenuine(old.signed) ? old : shown);
+        if (kept.size() > KEPT_EACH) kept.pollFirstEntry();
+
+        Shown below = kept.get(Position.of(vote, -1));
+        Dossier dossier = dossiers.find(signed);
+        if (below != null) compare(below.signed, shown);
+        if (dossier != null) compare(dossier.proposalAt(vote.view(), vote.height() - 1), shown);
+        compareWithChild(signed);
+    }
+
+    void compareWithChild(Signed<?> signed) {
+        if (!(signed.statement() instanceof Vote vote)) return;
+        var kept = byMember.get(proposerOf(signed));
+        if (kept != null) compare(signed, kept.get(Position.of(vote, 1)));
+    }
+
+    /// Forgets those who have left office.
+    void expire() {
+        byMember.keySet().removeIf(name -> charges.epochs().current().seatOf(name) == Committee.NO_SEAT);
+    }
+
+    private void compare(@Nullable Signed<?> lower, @Nullable Shown higher) {
+        if (lower == null || higher == null || lower.seat() != higher.signed.seat()) return;
+        if (lower.statement() instanceof Vote vote && vote.block().equals(higher.header.parent())) return;
+        var fork = new Fork(List.of(higher.header), null);
+        if (fork.offence(lower.statement(), higher.signed.statement()) != null)
+            charges.press(new Misbehaviour(lower, higher.signed, fork));
+    }
+
+    private @Nullable String proposerOf(Signed<?> signed) {
+        Committee committee = charges.epochs().committeeOf(signed.statement().epoch());
+        return committee == null || signed.seat() >= committee.size()
+                ? null
+                : committee.member(signed.seat()).name();
+    }
+}
