@@ -63,18 +63,17 @@ final class LiarsRun {
     private Counts playBesideLiars() {
         if (dice.chance(0.6)) cabal.own(consortium.bank(0));
         cabal.recruit(liars());
-        Traffic traffic = consortium.startTraffic((double) dice.scale(1, 40));
+        Traffic traffic = consortium.startTraffic((double) dice.scale(2, 100));
         var customers = new Customers(consortium, dice.fork());
         customers.start();
-        consortium.runFor(dice.chance(0.1) ? dice.millis(3000, 15_000) : dice.millis(500, 1500));
-        requireBoundedMemory();
+        consortium.runFor(dice.chance(0.1) ? dice.millis(3000, 15_000) : dice.millis(300, 1000));
         Duration longestWait = customers.finish();
+        requireBoundedMemory();
         traffic.stop();
         Map<String, String> exposed = cabal.exposed();
         Duration due = consortium.now().plus(PROVED_WITHIN);
         exposed.forEach((liar, proposal) -> awaitProof(liar, proposal, due));
         requireNoHonestNodeAccused();
-        requireBoundedMemory();
         return new Counts(Map.of(
                 Measure.LIARS_LONGEST_WAIT_MS,
                 longestWait.toMillis(),

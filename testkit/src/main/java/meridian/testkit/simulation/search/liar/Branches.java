@@ -75,7 +75,7 @@ final class Branches {
     }
 
     static boolean censors(Taste censorship, Batch batch) {
-        return censorship.likes("bank " + batch.bank(), 0.3);
+        return censorship.likes("bank " + batch.bank(), 0.35);
     }
 
     static boolean censorsActs(Taste censorship) {
@@ -91,16 +91,16 @@ final class Branches {
         int proposer =
                 parent == null ? newest.descent().proposer() : parent.descent().successor();
         int seat = keys.seatOf(hands.name());
-        if (seat < 0 || (proposer != seat && !taste.likes("usurps", 0.15))) return List.of();
+        if (seat < 0 || (proposer != seat && !taste.hasQuirk("usurps", 0.15))) return List.of();
 
         var messages = new ArrayList<Message>();
-        if (root == Root.ON_NEWEST) show(newest, taste.about("base"), messages);
-        long length = taste.likes("long", 0.1) ? taste.scale("length", 3, LONGEST) : taste.scale("length", 1, 2);
+        if (root == Root.ON_NEWEST) show(newest, false, taste.about("base"), messages);
+        long length = taste.hasQuirk("long", 0.1) ? taste.scale("length", 3, LONGEST) : taste.scale("length", 1, 2);
         for (long left = length; left > 0; left--) {
             Taste own = taste.about(left == 1 ? "tip" : "stem");
             BlockHeader block = block(parent, newest, seat, own);
             notebook.composed(block);
-            show(block, own, messages);
+            show(block, left == 1, own, messages);
             if (!canHaveChild(block)) break;
             parent = block;
         }
@@ -155,7 +155,7 @@ final class Branches {
                 batches(listed, taste.about("batches")),
                 acts(listed, taste.about("acts")),
                 new Descent(seat, successor(seat, newest, taste), was.ancestors(), was.lineage(), was.opening()));
-        boolean moved = taste.likes("is moved", 0.12);
+        boolean moved = taste.hasQuirk("is moved", 0.12);
         return moved && remix.near(new FoundBlock(block, null), taste.about("moved")) instanceof FoundBlock found
                 ? found.header()
                 : block;
@@ -163,7 +163,7 @@ final class Branches {
 
     private int successor(int seat, BlockHeader newest, Taste taste) {
         int seats = hands.roster().committee().size();
-        return switch (taste.likes("names a successor", 0.3)
+        return switch (taste.hasQuirk("names a successor", 0.3)
                 ? taste.pick("successor", List.of(Successor.values()))
                 : Successor.SELF) {
             case AS_HONEST -> newest.descent().successor();
@@ -187,30 +187,30 @@ final class Branches {
 
     private List<Hash> batches(Set<Object> listed, Taste taste) {
         var batches = new ArrayList<Batch>();
-        if (taste.likes("waiting", 0.7)) {
+        if (taste.likes("waiting", 0.85)) {
             boolean all = taste.likes("censored too", 0.6);
             notebook.unorderedBatches.stream()
                     .filter(batch -> !listed.contains(batch.hash()) && (all || !censors(censorship, batch)))
                     .sorted(Comparator.comparingLong(batch -> batch.header().sequence()))
                     .forEach(batches::add);
         }
-        if (taste.likes("of its own bank", 0.4)) batches.addAll(ownBatches);
-        if (taste.likes("old", 0.15)) addOld(notebook.batches, batches, taste);
+        if (taste.likes("of its own bank", 0.5)) batches.addAll(ownBatches);
+        if (taste.hasQuirk("old", 0.15)) addOld(notebook.batches, batches, taste);
         var hashes = new ArrayList<>(batches.stream().map(Batch::hash).toList());
-        if (taste.likes("unknown", 0.15)) {
+        if (taste.hasQuirk("unknown", 0.15)) {
             for (long left = taste.scale("unknowns", 1, Limits.BLOCK_BATCHES); left > 0; left--)
                 hashes.add(new Hash(taste.dice().nextLong(), 0, 0, 0));
         }
-        if (taste.likes("shuffled", 0.1)) Collections.shuffle(hashes, taste.dice());
+        if (taste.hasQuirk("shuffled", 0.1)) Collections.shuffle(hashes, taste.dice());
         return hashes.subList(0, Math.min(hashes.size(), Limits.BLOCK_BATCHES));
     }
 
     private List<Bytes> acts(Set<Object> listed, Taste taste) {
         var acts = new ArrayList<Bytes>();
-        if (taste.likes("waiting", 0.7) && (taste.likes("censored too", 0.6) || !censorsActs(censorship)))
+        if (taste.likes("waiting", 0.85) && (taste.likes("censored too", 0.6) || !censorsActs(censorship)))
             notebook.unorderedActs.stream().filter(act -> !listed.contains(act)).forEach(acts::add);
-        if (taste.likes("old", 0.15)) addOld(notebook.acts, acts, taste);
-        if (taste.likes("junk", 0.15)) {
+        if (taste.hasQuirk("old", 0.15)) addOld(notebook.acts, acts, taste);
+        if (taste.hasQuirk("junk", 0.15)) {
             var junk = new Bytes(new byte[(int) taste.scale("junk bytes", 1, Limits.ACT_BYTES)]);
             acts.addAll(Collections.nCopies((int) taste.scale("junk acts", 1, Limits.BLOCK_ACTS), junk));
         }
@@ -222,10 +222,12 @@ final class Branches {
             to.add(Notebook.recent(seen, taste.dice()));
     }
 
-    private void show(BlockHeader block, Taste taste, List<Message> messages) {
+    /// Nobody asks for a branch whose tip is not proposed, so it mostly is.
+    private void show(BlockHeader block, boolean isTip, Taste taste, List<Message> messages) {
         Signed<Vote> signed = keys.sign(block.descent().proposer(), block.vote(Vote.Kind.PROPOSE));
-        Showing showing =
-                taste.likes("is proposed", 0.3) ? Showing.PROPOSED : taste.pick("is", List.of(Showing.values()));
+        Showing showing = isTip && taste.likes("is proposed", 0.7)
+                ? Showing.PROPOSED
+                : taste.pick("is", List.of(Showing.values()));
         if (showing == Showing.HIDDEN) return;
         if (signed == null || showing == Showing.FOUND_UNSIGNED) messages.add(new FoundBlock(block, null));
         else if (showing == Showing.FOUND_SIGNED) messages.add(new FoundBlock(block, signed.signature()));

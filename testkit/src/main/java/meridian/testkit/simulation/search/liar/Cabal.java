@@ -52,7 +52,7 @@ public final class Cabal {
     /// Takes a bank's payment key, and signs some batches with it for the liars to list.
     public void own(SimBank bank) {
         RogueGateway gateway = consortium.turnRogue(bank);
-        int count = dice.nextBoolean() ? Limits.BATCH_OPERATIONS : (int) dice.scale(1, Limits.BATCH_OPERATIONS);
+        int count = dice.chance(0.7) ? Limits.BATCH_OPERATIONS : (int) dice.scale(1, Limits.BATCH_OPERATIONS);
         var operations = new OperationsBuilder(bank.index(), count);
         for (int i = 0; i < count; i++) operations.transfer(1, i, 1, 2, 1);
         ChainHead head = consortium.chain().headOf(bank.index());

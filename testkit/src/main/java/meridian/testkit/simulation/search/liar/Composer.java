@@ -60,7 +60,8 @@ final class Composer implements Adversary {
         this.censorship = lasting.about("censors");
         this.deafness = lasting.pick("deafness", List.of(0.0, 0.0, 0.0, 0.05, 0.3));
         this.reticence = lasting.pick("reticence", List.of(0.0, 0.0, 0.0, 0.1, 0.5));
-        this.habits = IntStream.rangeClosed(1, (int) lasting.scale("habits", 1, 4))
+        this.habits = IntStream.rangeClosed(
+                        1, lasting.hasQuirk("is busy", 0.9) ? (int) lasting.scale("habits", 2, 5) : 1)
                 .mapToObj(number -> new Habit(this, taste.about("#" + number)))
                 .toList();
     }
@@ -109,7 +110,7 @@ final class Composer implements Adversary {
     public boolean admits(Peer from, Message message, Hands given) {
         cabal.notebook.heard(from, message);
         habits.forEach(habit -> habit.incoming(from, message));
-        if (lasting.likes("ignores " + kindOf(message), deafness)) return false;
+        if (lasting.hasQuirk("ignores " + kindOf(message), deafness)) return false;
         return switch (message) {
             case Submit(var batch) -> !Branches.censors(censorship, batch);
             case RelayedBatch(var batch) -> !Branches.censors(censorship, batch);
@@ -138,7 +139,7 @@ final class Composer implements Adversary {
         if (message instanceof Nullified && doubts() != Doubts.HONEST && isLedByALiar()) return;
         Message said = message instanceof Heartbeat beat ? withDoubts(beat) : message;
         String kind = kindOf(message);
-        if (!lasting.likes("holds back " + kind, reticence)) send(to, said, 0);
+        if (!lasting.hasQuirk("holds back " + kind, reticence)) send(to, said, 0);
         else holdBack(to, said, taste.about(kind));
     }
 
@@ -197,7 +198,7 @@ final class Composer implements Adversary {
     }
 
     private @Nullable Signature signatureToLend(BlockHeader header) {
-        Signed<Vote> fresh = taste.likes("signs on request", 0.3)
+        Signed<Vote> fresh = taste.hasQuirk("signs on request", 0.3)
                 ? cabal.keys.sign(header.descent().proposer(), header.vote(Vote.Kind.PROPOSE))
                 : null;
         return fresh != null ? fresh.signature() : cabal.notebook.signatures.get(header.hash());

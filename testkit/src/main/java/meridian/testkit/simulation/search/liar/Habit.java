@@ -53,7 +53,7 @@ final class Habit {
         this.notebook = liar.cabal.notebook;
         this.taste = taste;
         this.lasting = taste.withoutWhims();
-        this.craft = lasting.likes("leads", 0.35) ? Craft.BRANCH : lasting.pick("makes", List.of(Craft.values()));
+        this.craft = lasting.likes("leads", 0.5) ? Craft.BRANCH : lasting.pick("makes", List.of(Craft.values()));
         this.cue = lasting.pick("on", craft == Craft.BRANCH ? CUES_FOR_BRANCHES : OTHER_CUES);
     }
 
@@ -100,15 +100,15 @@ final class Habit {
     private void compose(@Nullable Message from) {
         lastCue = from;
         forFirstHalf = make(from, taste);
-        forSecondHalf = taste.likes("has two faces", 0.15) ? make(from, taste.about("second face")) : forFirstHalf;
+        forSecondHalf = taste.hasQuirk("has two faces", 0.15) ? make(from, taste.about("second face")) : forFirstHalf;
     }
 
     private void tell(Peer to) {
         Taste peer = taste.about("to " + Composer.nameOf(to));
-        if (taste.likes("is choosy", 0.3) && peer.likes("nothing", 0.5)) return;
+        if (taste.hasQuirk("is choosy", 0.3) && peer.likes("nothing", 0.5)) return;
         List<Message> messages = liar.hands().isInSecondHalf(to) ? forSecondHalf : forFirstHalf;
         long delayMicros = 0;
-        if (taste.likes("is late", 0.25))
+        if (taste.hasQuirk("is late", 0.25))
             delayMicros = (taste.likes("unevenly", 0.5) ? peer : taste).scale("micros", 500, 1_000_000);
         long gapMicros = taste.likes("leaves gaps", 0.5) ? taste.scale("gap micros", 100, 10_000) : 0;
         for (Message message : taste.likes("backwards", 0.5) ? messages.reversed() : messages) {

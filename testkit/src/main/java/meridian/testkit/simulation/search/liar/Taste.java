@@ -8,9 +8,12 @@ import meridian.testkit.simulation.machine.Dice;
 /// Dice that give the same answer whenever they are asked the same question, but for a rare whim. A liar that draws
 /// each message afresh makes noise and is soon deposed. One that repeats its choices has a strategy.
 final class Taste {
+    private static final double RESTRAINT = 0.15;
+
     private final long seed;
     private final String topic;
     private final double whims;
+    private final double restlessness;
     private final Dice dice;
     private final Map<String, String> answers;
 
@@ -23,6 +26,7 @@ final class Taste {
         this.seed = seed;
         this.topic = topic;
         this.whims = whims;
+        this.restlessness = new Dice(seed).nextBoolean() ? 1 : RESTRAINT;
         this.dice = dice;
         this.answers = answers;
     }
@@ -45,6 +49,13 @@ final class Taste {
         boolean likes = diceFor(question).chance(probability);
         if (likes) noted(question, "yes");
         return likes;
+    }
+
+    /// For a departure from honest conduct that the lie does not need. Half of all strategies have hardly any, since
+    /// many
+    /// at once only get a liar deposed before any of them tells.
+    boolean hasQuirk(String question, double probability) {
+        return likes(question, probability * restlessness);
     }
 
     /// A choice that is listed twice is twice as likely.
