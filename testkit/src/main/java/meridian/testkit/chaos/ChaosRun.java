@@ -1,5 +1,7 @@
 package meridian.testkit.chaos;
 
+import java.util.ArrayList;
+import meridian.testkit.chaos.history.Gateways;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -63,13 +65,15 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
     private void drive(ClusterHttp http, Plan plan, Recorder recorder, int rate, Duration length)
             throws IOException, InterruptedException {
         var lookout = new Lookout(cluster, http, recorder);
-        var writers = new ConcurrentHashMap<String, Entry>();
-        cluster.gateways().forEach(gateway -> writers.put(gateway.bank(), gateway));
+        var gateways = new ArrayList<Gateways>();
+        for (String bank : plan.header().banks()) {
+            gateways.add(new Gateways(gateways.size(), cluster.gatewaysOf(bank), recorder));
+        }
         try (var crew = new Crew()) {
             Traffic.start(
                     cluster,
                     cluster.genesis(),
-                    bank -> requireNonNull(writers.get(bank)),
+                    gateways,
                     http,
                     plan,
                     recorder,
@@ -79,7 +83,7 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
             recorder.note("recording " + rate + " transfers a second from " + Instant.now());
             long untilMicros = length.toNanos() / 1000;
             if (episodes.isEmpty()) watch(lookout, recorder, untilMicros);
-            else inject(new Nemesis(cluster, plan.header().banks(), writers, lookout, recorder), recorder, untilMicros);
+            else inject(new Nemesis(cluster, http, plan.header().banks(), gateways, lookout, recorder), recorder, untilMicros);
             recorder.add(Event.End::new);
             recorder.note("settling the last calls");
             recorder.expect(Promise.RECOVERS, "the callers", Crew.FINISHED, crew.finish(SETTLING));

@@ -1,5 +1,8 @@
 package meridian.testkit.chaos;
 
+import meridian.testkit.chaos.history.Event.Wording;
+import java.util.stream.Stream;
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.chaos.history.Event.digestOf;
 
@@ -44,6 +47,7 @@ final class Sample {
     long openingMinorUnits = 100_000_000;
     long mintedMinorUnits;
     private final List<String> outsideFaults = new ArrayList<>();
+    private final List<String> orderLines = new ArrayList<>();
     private boolean injectsFaults = true;
 
     Sample() {
@@ -139,6 +143,17 @@ final class Sample {
         return digestOf(row.height(), row.index(), plan.id(0, row.serial()), account, other, change, balance);
     }
 
+    /// The first order's message with these transactions, of which `told` gets this status.
+    void report(Wording told, String status, String code, String place, Wording... message) {
+        events.add(new Event.Report(26 * SECOND, 0, 1, List.of(message), told, status, code, place));
+    }
+
+    /// Pays the first order at this height. It moves nothing, so that no balance has to follow.
+    void payOrder(long height) {
+        String account = plan.spell(ACCOUNTS[0]);
+        orderLines.add("%d,0,%s,%s,%s,0.01,applied,".formatted(height, new UUID(1, height), account, account));
+    }
+
     void forget(int second) {
         events.removeIf(event -> event.atMicros() / SECOND == second);
     }
@@ -156,7 +171,7 @@ final class Sample {
         closing.merge(ACCOUNTS[0], mintedMinorUnits, Long::sum);
         save(folder, RecordFolder.OPENING, linesOf(balancesAt(0)));
         save(folder, RecordFolder.CLOSING, linesOf(closing));
-        save(folder, RecordFolder.TRANSFERS, rows.stream().map(this::lineOf).toList());
+        save(folder, RecordFolder.TRANSFERS, Stream.concat(rows.stream().map(this::lineOf), orderLines.stream()).toList());
         return Verdict.on(folder);
     }
 

@@ -1,5 +1,7 @@
 package meridian.testkit.chaos;
 
+import meridian.testkit.chaos.history.Event.Wording;
+import org.junit.jupiter.params.provider.CsvSource;
 import static meridian.testkit.chaos.Sample.FOUNDERS;
 import static meridian.testkit.chaos.Sample.SECOND;
 import static meridian.testkit.chaos.Sample.SUCCESSORS;
@@ -96,7 +98,7 @@ class VerdictTest {
     @Test
     void anOldOutcomeToldAsNewIsFound() throws IOException {
         run.write(2, Call.REPEAT, applied(0, 3, 10));
-        assertBreaks(Promise.NOT_REPEATED);
+        assertBreaks(Promise.NOT_REPEATED, Promise.NEW_ONCE);
     }
 
     @Test
@@ -143,13 +145,55 @@ class VerdictTest {
     }
 
     @Test
-    void aReadMayTrailTheOtherGatewaysOnlyDuringATakeover() throws IOException {
-        run.events.add(new Event.Takeover(24 * SECOND, 21 * SECOND, 0));
-        run.readBalance(23, 19, 0);
+    void aReadMayTrailTheOtherGatewayOnlyIfItGivesItsOwnFloor() throws IOException {
+        run.events.add(new Event.SecondGateway(21 * SECOND, 0));
+        run.lookUp(23, 15, 19, Span.open(3, 1, Status.UNUSED));
         assertBreaks();
-
-        run.readBalance(25, 19, 0);
+        run.readBalance(23, 19, 0);
         assertBreaks(Promise.READS_ADVANCE);
+    }
+
+    @Test
+    void twoAnswersThatAreNoReplayAreFound() throws IOException {
+        run.write(1, Call.HEDGE, applied(0, 1, 10));
+        assertBreaks(Promise.NEW_ONCE);
+    }
+
+    @Test
+    void aRefusalSpeaksForAnAttemptElsewhereOnlyIfThatWasRefusedToo() throws IOException {
+        run.events.add(new Event.SecondGateway(0, 0));
+        run.write(11, Call.HEDGE, Span.open(3, 1, Status.REFUSED));
+        run.rows.add(new Row(31, 0, 3, Status.APPLIED));
+        assertBreaks(Promise.REFUSED_STAYS_OUT);
+        run.write(9, Call.HEDGE, Span.open(3, 1, Status.PENDING));
+        assertBreaks();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PLAIN, ACSC, '', 40/0, true",
+        "OTHER_DATE, RJCT, AM05, '', true",
+        "OTHER_DATE, ACSC, '', 40/0, false",
+        "OTHER_DATE, ACSC, '', 41/0, false",
+        "PLAIN, RJCT, AM05, '', false"
+    })
+    void aSecondStatusMustAgreeWithTheFirstAndTheLedger(
+            Wording wording, String status, String code, String place, boolean isRight) throws IOException {
+        run.payOrder(40);
+        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.PLAIN);
+        run.report(wording, status, code, place, wording);
+        if (isRight) assertBreaks();
+        else assertBreaks(Promise.STATUS_TRUE);
+    }
+
+    @Test
+    void aTransactionThatIsPaidAgainInAnotherMessageIsFound() throws IOException {
+        run.payOrder(40);
+        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.PLAIN);
+        run.payOrder(41);
+        assertBreaks(Promise.STATUS_TRUE);
+        run.report(Wording.PLAIN, "ACSC", "", "41/0", Wording.OTHER_TEXT, Wording.PLAIN);
+        assertBreaks(Promise.STATUS_TRUE);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package meridian.testkit.chaos.check;
 
+import static meridian.testkit.chaos.history.Promise.READS_CURRENT;
+import static meridian.testkit.chaos.history.Promise.NEW_ONCE;
+import java.util.function.LongFunction;
+import java.util.BitSet;
 import static meridian.testkit.chaos.history.Promise.NOT_LOST;
 import static meridian.testkit.chaos.history.Promise.NOT_REORDERED;
 import static meridian.testkit.chaos.history.Promise.NOT_REPEATED;
@@ -38,12 +42,14 @@ final class Answers {
     private final Findings findings;
     private final Heights ofAll = new Heights();
     private final List<Heights> ofBank;
+    private final List<BitSet> toldAsNew;
 
     Answers(Plan plan, Sent sent, Replay ledger, Findings findings) {
         this.plan = plan;
         this.sent = sent;
         this.ledger = ledger;
         this.findings = findings;
+        toldAsNew = Stream.generate(BitSet::new).limit(plan.accounts().banks()).toList();
         ofBank = Stream.generate(Heights::new).limit(plan.accounts().banks()).toList();
     }
 
@@ -67,6 +73,7 @@ final class Answers {
         long known = ofAll.before(write.sentMicros());
         for (Span span : write.answers()) {
             checkKind(write, span);
+            checkNewOnce(write, span);
             for (int serial = span.first(); serial < span.end(); serial++) {
                 long place = ledger.placeOf(write.bank(), serial);
                 if (span.status().isCertified()) checkCertified(write.atMicros(), write.bank(), span, serial);
@@ -90,6 +97,13 @@ final class Answers {
             case CANCELLED, PENDING, REFUSED, FAILED, TIMED_OUT -> true;
         };
         findings.require(NOT_REPEATED, isRight, () -> describe(write, span));
+    }
+
+    private void checkNewOnce(Event.Write write, Span span) {
+        if (!span.status().isCertified() || span.replayed()) return;
+        BitSet told = toldAsNew.get(write.bank());
+        findings.require(NEW_ONCE, told.get(span.first(), span.end()).isEmpty(), () -> describe(write, span));
+        told.set(span.first(), span.end());
     }
 
     /// New transfers come in the order of their array, and after all that was certified before they were sent.
@@ -135,14 +149,16 @@ final class Answers {
         findings.require(READS_TRUE, isTrue, () -> lookup + " although it is " + Place.describe(place));
     }
 
+    /// With `min_height` a gateway owes only that and its own earlier answers, and the record does not say whose those
+    /// were if the bank has two.
     private void checkHeight(Event read, int bank, long sentMicros, long minHeight, long height) {
-        long heard =
-                sent.usedTwoGateways(bank, sentMicros) ? 0 : ofBank.get(bank).before(sentMicros);
-        long floor = Math.max(minHeight, heard);
-        findings.require(
-                READS_ADVANCE,
-                height >= floor,
-                () -> findings.when(read.atMicros()) + " " + read + " after height " + floor);
+        boolean ownsFloor = minHeight > 0 && sent.hasTwoGateways(bank, read.atMicros());
+        long floor = Math.max(minHeight, ownsFloor ? 0 : ofBank.get(bank).before(sentMicros));
+        LongFunction<String> below = least -> findings.when(read.atMicros()) + " " + read + " after height " + least;
+        if (findings.require(READS_ADVANCE, height >= floor, () -> below.apply(floor)) && minHeight == 0) {
+            long certified = ofAll.before(sentMicros);
+            findings.require(READS_CURRENT, height >= certified, () -> below.apply(certified));
+        }
         hear(read.atMicros(), bank, height);
     }
 

@@ -33,6 +33,7 @@ final class Replay {
     private final Spellings spellings;
     private final Sent sent;
     private final Listings listings;
+    private final Reports reports;
     private final Findings findings;
     private final long[] balances;
     private final long[][] places;
@@ -40,7 +41,8 @@ final class Replay {
     private long lastPlace = Place.NONE;
     private long rows;
 
-    Replay(Plan plan, Spellings spellings, Balances opening, Sent sent, Listings listings, Findings findings) {
+    Replay(Plan plan, Spellings spellings, Balances opening, Sent sent, Listings listings, Reports reports, Findings findings) {
+        this.reports = reports;
         this.listings = listings;
         this.plan = plan;
         this.spellings = spellings;
@@ -74,7 +76,9 @@ final class Replay {
         UUID id = row.transfer().id();
         boolean isOurs = plan.isOurs(id) && note(id, row.place());
         if (isOurs && Place.isTransfer(row.place())) checkAgainstPlan(row);
-        if (Place.status(row.place()) == Status.APPLIED) move(row);
+        if (Place.status(row.place()) != Status.APPLIED) return;
+        move(row);
+        if (!plan.isOurs(id) && row.payer() >= 0 && row.payee() >= 0) reports.enter(row.place(), row.transfer());
     }
 
     void finish(Balances closing) {

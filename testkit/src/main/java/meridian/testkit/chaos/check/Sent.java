@@ -1,5 +1,7 @@
 package meridian.testkit.chaos.check;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,27 +16,32 @@ final class Sent {
     private final List<BitSet> transfers;
     private final List<BitSet> cancels;
     private final List<BitSet> refusedLast;
-    private final List<BitSet> timedOut;
+    private final List<BitSet> overlapped;
+    private final List<BitSet> notRefused;
     private final List<Event.BalanceRead> reads = new ArrayList<>();
-    private final List<Event.Takeover> takeovers = new ArrayList<>();
+    private final Map<Integer, Long> pairedMicros = new HashMap<>();
 
     Sent(int banks) {
         transfers = bitSets(banks);
         cancels = bitSets(banks);
         refusedLast = bitSets(banks);
-        timedOut = bitSets(banks);
+        overlapped = bitSets(banks);
+        notRefused = bitSets(banks);
     }
 
     void accept(Event event) {
         if (event instanceof Event.BalanceRead read) reads.add(read);
-        if (event instanceof Event.Takeover takeover) takeovers.add(takeover);
+        if (event instanceof Event.SecondGateway second) pairedMicros.put(second.bank(), second.atMicros());
         if (!(event instanceof Event.Write write)) return;
         int bank = write.bank();
         for (Span span : write.answers()) {
             (write.call() == Call.CANCEL ? cancels : transfers).get(bank).set(span.first(), span.end());
-            if (write.call() != Call.SEND && write.call() != Call.RETRY) continue;
+            if (write.call() != Call.SEND && write.call() != Call.RETRY && write.call() != Call.HEDGE) continue;
             refusedLast.get(bank).set(span.first(), span.end(), span.status() == Status.REFUSED);
-            if (span.status() == Status.TIMED_OUT) timedOut.get(bank).set(span.first(), span.end());
+            if (span.status() != Status.REFUSED) notRefused.get(bank).set(span.first(), span.end());
+            if (span.status() == Status.TIMED_OUT || write.call() == Call.HEDGE || hasTwoGateways(bank, write.atMicros())) {
+                overlapped.get(bank).set(span.first(), span.end());
+            }
         }
     }
 
@@ -50,18 +57,18 @@ final class Sent {
                 && (isCancel ? cancels : transfers).get(bank).get(serial);
     }
 
-    /// The transfers whose last attempt was refused. A refusal speaks for all earlier attempts, except one that may
-    /// still have been on its way to the gateway.
+    /// The transfers of which every attempt was refused. Where attempts followed each other at one gateway, which
+    /// has seen them all, it is enough that the last was.
     BitSet refusedForGood(int bank) {
+        var inDoubt = (BitSet) overlapped.get(bank).clone();
+        inDoubt.and(notRefused.get(bank));
         var refused = (BitSet) refusedLast.get(bank).clone();
-        refused.andNot(timedOut.get(bank));
+        refused.andNot(inDoubt);
         return refused;
     }
 
-    boolean usedTwoGateways(int bank, long micros) {
-        return takeovers.stream()
-                .anyMatch(period ->
-                        period.bank() == bank && period.fromMicros() <= micros && micros <= period.atMicros());
+    boolean hasTwoGateways(int bank, long micros) {
+        return pairedMicros.getOrDefault(bank, Long.MAX_VALUE) <= micros;
     }
 
     List<Event.BalanceRead> reads() {

@@ -49,6 +49,7 @@ final class Service {
     private final long[] servedMicros;
     private long anyServedMicros;
     private boolean hasEnded;
+    private Gap stall = new Gap(ALL_BANKS, 0, 0);
 
     Service(Header header, boolean knowsFaults, Sent sent, Findings findings) {
         this.knowsFaults = knowsFaults;
@@ -64,6 +65,7 @@ final class Service {
         if (event instanceof Event.Excuse excuse) excuses.add(excuse);
         if (event instanceof Event.Outage outage) outages.add(outage);
         if (event instanceof Event.Write write) noteCall(write);
+        if (event instanceof Event.Stall(long at, long late) && late > stall.micros()) stall = new Gap(ALL_BANKS, at - late, at);
     }
 
     void accept(Event event) {
@@ -148,6 +150,7 @@ final class Service {
         } else {
             lines.add("The record lists no faults, so neither these gaps nor the refusals are judged.");
         }
+        if (stall.micros() > 0) lines.add("The callers were short of CPU, which excuses nothing. Their longest stall:" + describe(stall));
         return lines;
     }
 

@@ -26,21 +26,24 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         var outside = new OutsideFaults(header, listed);
         var service = new Service(header, header.injectsFaults() || !listed.isEmpty(), sent, findings);
         var listings = new Listings(header.banks().size());
+        var reports = new Reports();
         var nodes = new Nodes(findings);
         folder.readEvents(event -> {
             sent.accept(event);
             service.learn(event);
             listings.learn(event);
+            reports.learn(event);
             nodes.accept(event);
             outside.learn(event);
         });
         nodes.finish();
         outside.consequences().forEach(service::learn);
 
-        var ledger = new Replay(plan, spellings, opening, sent, listings, findings);
+        var ledger = new Replay(plan, spellings, opening, sent, listings, reports, findings);
         folder.readRows(RecordFolder.TRANSFERS, ledger::parse, ledger::accept);
         ledger.finish(folder.balances(RecordFolder.CLOSING, spellings));
         listings.check(findings);
+        reports.check(findings);
 
         var answers = new Answers(plan, sent, ledger, findings);
         folder.readEvents(event -> {

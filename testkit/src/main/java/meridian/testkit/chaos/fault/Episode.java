@@ -11,5 +11,7 @@ public enum Episode {
     BROKEN_SWAP,
     CHEAT,
     TAKEOVER,
-    GOVERNANCE
+    GOVERNANCE,
+    FAILOVER,
+    DUEL
 }

@@ -1,5 +1,7 @@
 package meridian.testkit.chaos.fault;
 
+import meridian.cli.cluster.ClusterHttp;
+import meridian.testkit.chaos.history.Gateways;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import meridian.testkit.chaos.history.Recorder;
 /// keeps the run within the fault model: never more than f members that lie or have lost their disks.
 public final class Nemesis {
     private static final int FLURRY_STEPS = 60;
+    private static final int DUEL_ROUNDS = 3;
 
     private final Cluster cluster;
     private final List<String> banks;
@@ -27,6 +30,8 @@ public final class Nemesis {
     private final Recorder recorder;
     private final Levers levers;
     private final Office office;
+    private final List<Gateways> gateways;
+    private final Rivals rivals;
     private Random dice = new Random(0);
 
     /// In a drawn order, and half of the time with the leader first.
@@ -37,13 +42,15 @@ public final class Nemesis {
     private int f;
 
     public Nemesis(
-            Cluster cluster, List<String> banks, Map<String, Entry> writers, Lookout lookout, Recorder recorder) {
+            Cluster cluster, ClusterHttp http, List<String> banks, List<Gateways> gateways, Lookout lookout, Recorder recorder) {
         this.cluster = cluster;
         this.banks = banks;
         this.lookout = lookout;
         this.recorder = recorder;
         levers = new Levers(cluster, recorder);
-        office = new Office(cluster, recorder, writers);
+        this.gateways = gateways;
+        office = new Office(cluster, recorder);
+        rivals = new Rivals(cluster, http, levers, recorder);
     }
 
     /// Goes through all the episodes in a drawn order, again and again, and leaves the cluster healed.
@@ -77,6 +84,8 @@ public final class Nemesis {
             case CHEAT -> cheat();
             case TAKEOVER -> takeOver();
             case GOVERNANCE -> govern();
+            case FAILOVER -> failOver();
+            case DUEL -> duel();
         }
     }
 
@@ -223,20 +232,58 @@ public final class Nemesis {
 
     /// The old writer is dead, paused or still running when a spare takes over. Later it takes the bank back.
     private void takeOver() throws IOException, InterruptedException {
-        Entry spare = office.spare(bank());
-        Entry writer = cluster.gatewayOf(spare.bank()).orElseThrow();
+        List<Entry> pair = pair();
+        Entry writer = pair.getFirst();
         Entry process = cluster.process(writer.name());
         long fromMicros = recorder.nowMicros();
         stop(members.getFirst());
         int choice = dice.nextInt(3);
         if (choice == 0) levers.pause(process);
         if (choice == 1) levers.kill(List.of(process));
-        office.takeOver(spare, banks.indexOf(spare.bank()), fromMicros);
+        office.takeOver(pair.getLast());
         sleep(2000, 5000);
         levers.heal(List.of(process));
-        if (choice < 2) excuse(fromMicros, entry -> entry.name().equals(writer.name()) && !entry.equals(writer));
+        if (choice < 2) excuse(fromMicros, entry -> entry.name().equals(writer.name()));
         sleep(1000, 3000);
-        office.takeOver(writer, banks.indexOf(spare.bank()), recorder.nowMicros());
+        office.takeOver(writer);
+    }
+
+    /// Each of a bank's two gateways in turn is dead or frozen for longer than the bank may wait, and nobody helps.
+    private void failOver() throws IOException, InterruptedException {
+        for (Entry gateway : some(pair(), 2)) {
+            long fromMicros = recorder.nowMicros();
+            boolean isPaused = dice.nextBoolean();
+            if (isPaused) levers.pause(gateway);
+            else levers.kill(List.of(gateway));
+            sleep(11_000, 12_000);
+            levers.heal(List.of(gateway));
+            excuse(fromMicros, entry -> entry.name().equals(gateway.name()));
+            levers.awaitServing(gateway);
+        }
+    }
+
+    /// The first round has a quorum and the second none. At the end both gateways reach for the bank at once.
+    private void duel() throws IOException, InterruptedException {
+        List<Entry> pair = pair();
+        for (int round = 0; round < DUEL_ROUNDS; round++) {
+            long fromMicros = recorder.nowMicros();
+            int paused = round == 1 ? f + 1 : dice.nextInt(f + 1);
+            rivals.duel(pair.getFirst(), pair.getLast(), members.subList(0, paused), dice);
+            excuse(fromMicros, entry -> paused > f || entry.name().equals(pair.getFirst().name()));
+            sleep(1000, 3000);
+        }
+        pair.forEach(rivals::askToTakeOver);
+        sleep(2000, 4000);
+    }
+
+    /// The gateways of a bank that has two. If none has, one is given a spare.
+    private List<Entry> pair() throws IOException {
+        List<Gateways> paired = gateways.stream().filter(own -> own.all().size() > 1).toList();
+        if (!paired.isEmpty()) return some(paired, 1).getFirst().all();
+        String bank = bank();
+        Gateways own = gateways.get(banks.indexOf(bank));
+        own.add(office.addSpare(bank));
+        return own.all();
     }
 
     /// None of this excuses a gap in service.
@@ -279,16 +326,16 @@ public final class Nemesis {
                 .count();
     }
 
-    private void excuse(long fromMicros, Predicate<Entry> gateways) {
-        List<Integer> excused = banksOf(gateways);
+    private void excuse(long fromMicros, Predicate<Entry> harmed) {
+        List<Integer> excused = banksOf(harmed);
         recorder.add(at -> new Event.Excuse(at, fromMicros, excused));
     }
 
-    private List<Integer> banksOf(Predicate<Entry> gateways) {
-        return IntStream.range(0, banks.size())
-                .filter(bank ->
-                        cluster.gatewayOf(banks.get(bank)).filter(gateways).isPresent())
-                .boxed()
+    /// A bank that has another gateway left is not among them.
+    private List<Integer> banksOf(Predicate<Entry> harmed) {
+        return gateways.stream()
+                .filter(own -> own.all().stream().allMatch(harmed))
+                .map(Gateways::bank)
                 .toList();
     }
 

@@ -15,33 +15,21 @@ import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
 
 /// Does what the banks' operators do, with their commands, and records whether each ended as the manual says.
-///
-/// @param writers the gateway to which each bank's callers send
-record Office(Cluster cluster, Recorder recorder, Map<String, Entry> writers) {
+record Office(Cluster cluster, Recorder recorder) {
     private static final int PORTS_PER_PROCESS = 3;
-    private static final Duration LONGEST_CALL = Duration.ofSeconds(5);
     private static final int SUCCEEDS = 0;
     private static final int FAILS = 1;
 
-    /// The run's one spare, which is made for this bank unless there is one already.
-    Entry spare(String bank) throws IOException {
-        if (spares().isEmpty()) {
-            int port = cluster.file().basePort()
-                    + PORTS_PER_PROCESS * (cluster.processes().size() + 1);
-            run(SUCCEEDS, "gateway", "add-spare", bank, "--port", "" + port);
-        }
-        return spares().getFirst();
+    /// Returns the new gateway.
+    Entry addSpare(String bank) throws IOException {
+        int port = cluster.file().basePort()
+                + PORTS_PER_PROCESS * (cluster.processes().size() + 1);
+        run(SUCCEEDS, "gateway", "add-spare", bank, "--port", "" + port);
+        return Cluster.open(cluster.dir()).file().spares().getLast();
     }
 
-    /// Returns when no call to the old writer can be under way any more.
-    ///
-    /// @param harmedMicros since when the old writer may have been out of service
-    void takeOver(Entry gateway, int bank, long harmedMicros) throws InterruptedException {
+    void takeOver(Entry gateway) {
         run(SUCCEEDS, "gateway", "takeover", gateway.bank(), gateway.name());
-        writers.put(gateway.bank(), gateway);
-        recorder.add(at -> new Event.Excuse(at, harmedMicros, List.of(bank)));
-        Thread.sleep(LONGEST_CALL);
-        recorder.add(at -> new Event.Takeover(at, harmedMicros, bank));
     }
 
     void rotateKey(String bank, String kind) {
@@ -64,10 +52,6 @@ record Office(Cluster cluster, Recorder recorder, Map<String, Entry> writers) {
         run(SUCCEEDS, "approve", "" + file, "--bank", approvers.get(tooFew));
         run(SUCCEEDS, "enact", "" + file);
         run(FAILS, "enact", "" + file);
-    }
-
-    private List<Entry> spares() throws IOException {
-        return Cluster.open(cluster.dir()).file().spares();
     }
 
     private void run(int exitCode, String... command) {

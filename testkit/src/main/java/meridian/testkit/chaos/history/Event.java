@@ -17,6 +17,8 @@ public sealed interface Event {
         SEND,
         /// The same again, while some have no outcome.
         RETRY,
+        /// The same again on another connection, while an attempt is under way.
+        HEDGE,
         /// The same again, when all have an outcome.
         REPEAT,
         /// An id that has an outcome, with another amount.
@@ -25,6 +27,23 @@ public sealed interface Event {
     }
 
     record Write(long atMicros, long sentMicros, int bank, Call call, List<Span> answers) implements Event {}
+
+    /// How a payment order was written. All its wordings have the same identifiers and amount.
+    enum Wording {
+        PLAIN,
+        OTHER_DATE,
+        OTHER_DEBTOR,
+        OTHER_TEXT,
+        OTHER_CURRENCY,
+        NO_CREDITOR
+    }
+
+    /// What a pacs.002 said of one transaction of a message.
+    ///
+    /// @param place `height/index`, or empty
+    record Report(
+            long atMicros, int bank, int order, List<Wording> message, Wording wording, String status, String code, String place)
+            implements Event {}
 
     /// A transfer's outcome or receipt, as of a height.
     record Lookup(long atMicros, long sentMicros, int bank, long minHeight, long asOf, Span answer) implements Event {}
@@ -71,8 +90,11 @@ public sealed interface Event {
     /// Throughout this period, these banks' gateways ran and certainly could not reach a quorum.
     record Outage(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
-    /// The bank used two gateways in this period, so its reads were owed only the height that they asked for.
-    record Takeover(long atMicros, long fromMicros, int bank) implements Event {}
+    /// From now on the bank's callers send to two gateways.
+    record SecondGateway(long atMicros, int bank) implements Event {}
+
+    /// The callers' own clock ticked this much too late, so their machine was short of CPU.
+    record Stall(long atMicros, long lateMicros) implements Event {}
 
     /// A member began to sign conflicting statements.
     record Cheat(long atMicros, String node) implements Event {}

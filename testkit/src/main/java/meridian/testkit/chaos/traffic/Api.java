@@ -1,5 +1,7 @@
 package meridian.testkit.chaos.traffic;
 
+import java.util.SplittableRandom;
+import meridian.testkit.chaos.history.Gateways;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.http.HttpRequest.BodyPublishers;
@@ -24,10 +26,33 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/// The gateway that writes for one bank. Every call ends within a few seconds, with whatever came of it.
-record Api(Cluster cluster, ClusterHttp http, Supplier<Entry> writer) {
+/// A bank's gateways. Every call ends within a few seconds, with whatever came of it.
+///
+/// @param chosen the gateway for the next call
+/// @param patience how long a write is waited for, before its connection is closed
+record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry> chosen, Duration patience) {
     private static final String WAIT = "timeout_ms=3000";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final int HASTY_ONE_IN = 16;
+    private static final int MAX_HASTY_MILLIS = 100;
+
+    Api(Cluster cluster, ClusterHttp http, Gateways gateways) {
+        this(cluster, http, gateways, gateways::any, PATIENCE);
+    }
+
+    /// For one write at one gateway. Now and then its caller hangs up before the answer can come.
+    Api attempt(SplittableRandom dice) {
+        Entry gateway = gateways.any();
+        boolean isHasty = dice.nextInt(HASTY_ONE_IN) == 0;
+        Duration wait = isHasty ? Duration.ofMillis(dice.nextInt(MAX_HASTY_MILLIS)) : PATIENCE;
+        return new Api(cluster, http, gateways, () -> gateway, wait);
+    }
+
+    /// For a second write beside this one, at the other gateway if there is one.
+    Api beside() {
+        Entry gateway = gateways.otherThan(chosen.get());
+        return new Api(cluster, http, gateways, () -> gateway, PATIENCE);
+    }
 
     /// @param otherwise what to record if the body holds no outcome
     record Reply(int code, String text, Status otherwise) {
@@ -38,7 +63,7 @@ record Api(Cluster cluster, ClusterHttp http, Supplier<Entry> writer) {
 
     /// @param query empty, or ending in `&`
     Reply get(String path, String query) {
-        return http.probe(writer.get(), path + "?" + query + WAIT, PATIENCE)
+        return http.probe(chosen.get(), path + "?" + query + WAIT, PATIENCE)
                 .join()
                 .map(answer -> reply(answer.statusCode(), answer.body()))
                 .orElse(none(Status.FAILED));
@@ -56,12 +81,12 @@ record Api(Cluster cluster, ClusterHttp http, Supplier<Entry> writer) {
 
     /// The request's own timeout ends with the headers, and a host can lose power in the middle of a body.
     private Reply post(Scope scope, String path, String body) throws InterruptedException {
-        Entry gateway = BankTokens.forScope(cluster, writer.get(), scope);
+        Entry gateway = BankTokens.forScope(cluster, chosen.get(), scope);
         var request = ClusterHttp.request(gateway, path + "?" + WAIT, PATIENCE).POST(BodyPublishers.ofString(body));
         var exchange = new FutureTask<>(() -> http.exchange(gateway, request));
         Thread.startVirtualThread(exchange);
         try {
-            return reply(200, exchange.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+            return reply(200, exchange.get(patience.toMillis(), TimeUnit.MILLISECONDS));
         } catch (TimeoutException e) {
             return none(Status.TIMED_OUT);
         } catch (ExecutionException e) {

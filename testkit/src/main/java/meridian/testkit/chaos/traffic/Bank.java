@@ -17,6 +17,7 @@ final class Bank {
     private static final int ARRAYS_PER_SECOND = 10;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration READ_PAUSE = Duration.ofMillis(100);
+    private static final Duration ORDER_PAUSE = Duration.ofSeconds(1);
     private static final int CONCURRENT_RETRIES = 6;
 
     /// Beyond this many unsettled arrays, new ones hold one transfer: enough to see when service is back.
@@ -29,6 +30,7 @@ final class Bank {
     private final Teller teller;
     private final Crew crew;
     private final AtomicInteger nextSerial = new AtomicInteger();
+    private final AtomicInteger orders = new AtomicInteger();
     private final AtomicInteger unsettled = new AtomicInteger();
     private final Semaphore retries = new Semaphore(CONCURRENT_RETRIES, true);
     private final AtomicReferenceArray<@Nullable Array> settled = new AtomicReferenceArray<>(REMEMBERED_ARRAYS);
@@ -41,6 +43,8 @@ final class Bank {
     void start(int transfersPerSecond, SplittableRandom dice) {
         SplittableRandom forReads = dice.split();
         SplittableRandom forMeddling = dice.split();
+        SplittableRandom forOrders = dice.split();
+        crew.repeat(ORDER_PAUSE, () -> new Correspondent(teller, crew, orders.incrementAndGet(), forOrders).start(forOrders));
         crew.start(() -> offer(Math.ceilDiv(transfersPerSecond, ARRAYS_PER_SECOND), dice));
         crew.repeat(READ_PAUSE, () -> read(forReads));
         crew.repeat(RETRY_PAUSE, () -> meddle(forMeddling));

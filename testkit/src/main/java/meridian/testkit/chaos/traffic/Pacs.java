@@ -22,17 +22,22 @@ final class Pacs {
                     + party("Dbtr", plan.spell(transfer.from())) + party("Cdtr", plan.spell(transfer.to()))
                     + "</CdtTrfTxInf>");
         }
+        return envelope("chaos", transfers.size(), body);
+    }
+
+    static String envelope(String id, int count, CharSequence transactions) {
         return """
             <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
-            <GrpHdr><MsgId>chaos</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</FIToFICstmrCdtTrf></Document>
-            """.formatted(transfers.size(), body);
+            <GrpHdr><MsgId>%s</MsgId><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</FIToFICstmrCdtTrf></Document>
+            """.formatted(id, count, transactions);
     }
 
     static List<String> transactionsIn(String report) {
         return Elements.all(report, "TxInfAndSts");
     }
 
-    /// `PDNG` stands for a refusal too, so it tells no more than a broken connection.
+    /// `PDNG` stands for a refusal too, so it tells no more than a broken connection. A pacs.002 never claims
+    /// to be the first to tell an outcome, so it counts as a replay.
     static Span outcome(String transaction, String id, int serial) {
         if (!text(transaction, "StsId").equals(id.replace("-", ""))) return Span.open(serial, 1, Status.INVALID);
         Status status = switch (text(transaction, "TxSts") + text(transaction, "Cd")) {
@@ -44,10 +49,10 @@ final class Pacs {
         };
         if (!status.isCertified()) return Span.open(serial, 1, status);
         String[] place = text(transaction, "ClrSysRef").split("/", -1);
-        return new Span(serial, 1, status, "", Long.parseLong(place[0]), Integer.parseInt(place[1]), false);
+        return new Span(serial, 1, status, "", Long.parseLong(place[0]), Integer.parseInt(place[1]), true);
     }
 
-    private static String party(String role, String account) {
+    static String party(String role, String account) {
         return "<" + role + "Acct><Id><Othr><Id>" + account + "</Id></Othr></Id></" + role + "Acct><" + role
                 + "Agt><FinInstnId><ClrSysMmbId><MmbId>" + Spellings.bankOf(account)
                 + "</MmbId></ClrSysMmbId></FinInstnId></" + role + "Agt>";

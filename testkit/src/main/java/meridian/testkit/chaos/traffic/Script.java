@@ -134,7 +134,7 @@ final class Script {
                 System.currentTimeMillis() + Duration.ofDays(1).toMillis());
         var own = new OwnBank(
                 approver.api().cluster(),
-                approver.api().writer().get().bank(),
+                approver.api().chosen().get().bank(),
                 approver.genesis().domain(Ed25519.SCHEME));
         Consent consent = terms.signedBy(own.treasuryKey(), own.domain());
         return approval.put("expires_ms", consent.expiresMs())

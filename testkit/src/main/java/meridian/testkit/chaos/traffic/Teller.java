@@ -1,5 +1,7 @@
 package meridian.testkit.chaos.traffic;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,8 @@ record Teller(
         Set<Integer> sealed) {
     private static final String TRANSFERS = "/v1/transfers";
     private static final int MESSAGES_ONE_IN = 8;
+    private static final int HEDGED_ONE_IN = 8;
+    private static final int MAX_HEDGE_MILLIS = 50;
 
     Teller(int bank, Api api, Plan plan, Genesis genesis, Recorder recorder, AtomicLong newestHeight) {
         this(bank, api, plan, genesis, recorder, newestHeight, ConcurrentHashMap.newKeySet());
@@ -47,23 +51,37 @@ record Teller(
 
     /// Some attempts go as pacs.008, so one id may come both ways. Once it has, it keeps to that: the transfer may
     /// carry the message's seal, and JSON without it would be another transfer.
+    ///
+    /// Some go twice at once. Returns the second's answers if the first was refused, since a refusal speaks for no
+    /// other attempt.
     List<Span> send(Call call, int first, int count, SplittableRandom dice) throws InterruptedException {
         boolean isDrawn = call != Call.REPEAT && dice.nextInt(MESSAGES_ONE_IN) == 0;
         if (isDrawn && call != Call.ALTER) sealed.add(first);
         boolean isMessage = isDrawn || (call != Call.ALTER && sealed.contains(first));
-        // A pacs.002 does not mark replays.
-        return send(isMessage && call == Call.REPEAT ? Call.RETRY : call, first, count, isMessage);
+        Api way = api.attempt(dice);
+        long sentMicros = recorder.nowMicros();
+        boolean isHedged = (call == Call.SEND || call == Call.RETRY) && dice.nextInt(HEDGED_ONE_IN) == 0;
+        if (!isHedged) return send(way, sentMicros, call, first, count, isMessage);
+        var earlier = new FutureTask<>(() -> send(way, sentMicros, call, first, count, isMessage));
+        Thread.startVirtualThread(earlier);
+        Thread.sleep(dice.nextInt(MAX_HEDGE_MILLIS));
+        List<Span> second = send(way.beside(), recorder.nowMicros(), Call.HEDGE, first, count, isMessage);
+        try {
+            return earlier.get().stream().anyMatch(span -> span.status() == Status.REFUSED) ? second : earlier.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
-    private List<Span> send(Call call, int first, int count, boolean isMessage) throws InterruptedException {
+    private List<Span> send(Api way, long sentMicros, Call call, int first, int count, boolean isMessage)
+            throws InterruptedException {
         List<Plan.Transfer> transfers = IntStream.range(first, first + count)
                 .mapToObj(serial -> plan.transfer(bank, serial).plus(call == Call.ALTER ? 1 : 0))
                 .toList();
         String body = isMessage
                 ? Pacs.message(plan, transfers)
                 : transfers.stream().map(this::json).collect(Collectors.joining(",", "[", "]"));
-        long sentMicros = recorder.nowMicros();
-        Reply reply = api.post(isMessage ? "/v1/pacs.008" : TRANSFERS, body);
+        Reply reply = way.post(isMessage ? "/v1/pacs.008" : TRANSFERS, body);
         if (reply.code() != 200) return record(call, sentMicros, List.of(Span.open(first, count, reply.otherwise())));
         if (isMessage) {
             List<String> outcomes = Pacs.transactionsIn(reply.text());

@@ -1,5 +1,8 @@
 package meridian.testkit.chaos.traffic;
 
+import meridian.testkit.chaos.history.Event;
+import java.util.List;
+import meridian.testkit.chaos.history.Gateways;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
@@ -17,13 +20,21 @@ public final class Traffic {
     private static final int SCRIPTS = 4;
     private static final Duration DAY = Duration.ofSeconds(5);
 
+    private static final long TICK_MICROS = 250_000;
+
     private Traffic() {}
+
+    private static void noteStall(Recorder recorder) throws InterruptedException {
+        long dueMicros = recorder.nowMicros() + TICK_MICROS;
+        Thread.sleep(TICK_MICROS / 1000);
+        if (recorder.nowMicros() > dueMicros + TICK_MICROS) recorder.add(at -> new Event.Stall(at, at - dueMicros));
+    }
 
     /// Offers `rate` transfers a second in all, until the crew finishes.
     public static void start(
             Cluster cluster,
             Genesis genesis,
-            Function<String, Entry> writers,
+            List<Gateways> gateways,
             ClusterHttp http,
             Plan plan,
             Recorder recorder,
@@ -31,10 +42,10 @@ public final class Traffic {
             Crew crew) {
         var newestHeight = new AtomicLong();
         var tellers = new ArrayList<Teller>();
-        for (String bank : plan.header().banks()) {
-            var api = new Api(cluster, http, () -> writers.apply(bank));
-            tellers.add(new Teller(tellers.size(), api, plan, genesis, recorder, newestHeight));
+        for (Gateways own : gateways) {
+            tellers.add(new Teller(own.bank(), new Api(cluster, http, own), plan, genesis, recorder, newestHeight));
         }
+        crew.repeat(Duration.ZERO, () -> noteStall(recorder));
         var dice = new SplittableRandom(plan.header().seed());
         for (Teller teller : tellers) new Bank(teller, crew).start(Math.ceilDiv(rate, tellers.size()), dice.split());
 

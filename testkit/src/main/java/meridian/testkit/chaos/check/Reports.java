@@ -1,0 +1,92 @@
+package meridian.testkit.chaos.check;
+
+import static meridian.testkit.chaos.history.Promise.STATUS_TRUE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import meridian.protocol.operation.AccountId;
+import meridian.testkit.chaos.history.Event;
+import meridian.testkit.chaos.history.Event.Report;
+import meridian.testkit.chaos.history.Event.Wording;
+import meridian.testkit.chaos.history.Plan;
+
+/// Holds the final statuses of each payment order against each other, and against the money that it moved. It knows
+/// an order by its bank and amount, so it trusts no id that a gateway derived.
+final class Reports {
+    private static final String DUPLICATE = "AM05";
+
+    private record Order(int bank, long number) {}
+
+    private final Map<Order, List<Report>> reports = new HashMap<>();
+    private final Map<Order, List<String>> payments = new HashMap<>();
+
+    void learn(Event event) {
+        if (!(event instanceof Report report) || report.status().equals("PDNG")) return;
+        reports.computeIfAbsent(new Order(report.bank(), report.order()), _ -> new ArrayList<>())
+                .add(report);
+    }
+
+    /// A transfer that applied between two of the plan's accounts, under no id of the plan.
+    void enter(long place, Plan.Transfer transfer) {
+        var order = new Order(AccountId.bankOf(transfer.from()), transfer.minorUnits());
+        payments.computeIfAbsent(order, _ -> new ArrayList<>()).add(Place.height(place) + "/" + Place.index(place));
+        reports.putIfAbsent(order, new ArrayList<>());
+    }
+
+    void check(Findings findings) {
+        reports.forEach((order, told) -> {
+            List<String> paid = payments.getOrDefault(order, List.of());
+            String flaw = flawIn(told, paid);
+            findings.require(
+                    STATUS_TRUE,
+                    flaw.isEmpty(),
+                    () -> "%s: %s was paid at %s, and told %s"
+                            .formatted(
+                                    flaw,
+                                    order,
+                                    paid,
+                                    told.stream().map(Reports::describe).distinct().toList()));
+        });
+    }
+
+    private static String flawIn(List<Report> told, List<String> paid) {
+        List<Report> settled = told.stream().filter(Reports::isSettled).toList();
+        Set<String> places = settled.stream().map(Report::place).collect(Collectors.toSet());
+        if (!paid.containsAll(places)) return "ACSC without a payment";
+        if (!places.containsAll(paid)) return "a payment without ACSC";
+        for (Report one : settled) {
+            if (one.wording() == Wording.NO_CREDITOR || one.wording() == Wording.OTHER_CURRENCY) {
+                return "ACSC for what cannot be paid";
+            }
+            for (Report other : told) {
+                String flaw = flawBetween(one, other);
+                if (!flaw.isEmpty()) return flaw;
+            }
+        }
+        return "";
+    }
+
+    /// In another message, a transaction that was paid may also be named as a duplicate.
+    private static String flawBetween(Report settled, Report other) {
+        boolean isSame = settled.wording() == other.wording();
+        if (isSettled(other)) {
+            if (isSame == settled.place().equals(other.place())) return "";
+            return isSame ? "one transaction paid twice" : "one payment for two transactions";
+        }
+        boolean isResend = settled.message().equals(other.message());
+        return isSame && (isResend || !other.code().equals(DUPLICATE)) ? "both ACSC and RJCT" : "";
+    }
+
+    private static boolean isSettled(Report report) {
+        return report.status().equals("ACSC");
+    }
+
+    private static String describe(Report report) {
+        return "%s in %s: %s %s%s"
+                .formatted(report.wording(), report.message(), report.status(), report.code(), report.place());
+    }
+}
