@@ -1,5 +1,9 @@
 package meridian.cli.payment;
 
+import java.util.ArrayList;
+import java.util.UUID;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,10 +49,13 @@ final class TransferXml implements PaymentFile {
     private static final int SNIFFED_BYTES = 512;
     private static final int TYPICAL_INSTRUCTION_BYTES = 192;
 
+    private record Twins(int bank, UUID first) {}
+
     private final List<Unhandled> unhandled;
     private final List<Payment> payments;
     private final Spellings spellings;
     private final AtomicReferenceArray<@Nullable String> salts;
+    private final Map<Twins, List<Integer>> leadingTwins = new HashMap<>();
     private volatile boolean keepsSalts;
 
     private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings) {
@@ -56,6 +63,30 @@ final class TransferXml implements PaymentFile {
         this.payments = payments;
         this.spellings = spellings;
         salts = new AtomicReferenceArray<>(payments.size());
+        for (int row = 0; row < payments.size(); row++) {
+            Twins twins = twinsOf(row);
+            if (twins == null) continue;
+            List<Integer> leading = leadingTwins.computeIfAbsent(twins, _ -> new ArrayList<>());
+            if (leading.isEmpty() || whyInvalid(leading.getLast()) != null) leading.add(row);
+        }
+    }
+
+    private @Nullable Twins twinsOf(int row) {
+        UUID first = payments.get(row).instruction().firstTwin();
+        return first == null ? null : new Twins(payments.get(row).payerBank(), first);
+    }
+
+    /// A gateway pays a twin only behind those that show whose ids they are: all up to the first that can be paid. So
+    /// these go again with every request.
+    private int[] withLeadingTwins(int[] rows) {
+        if (leadingTwins.isEmpty()) return rows;
+        IntStream leading = Arrays.stream(rows)
+                .filter(row -> whyInvalid(row) == null)
+                .mapToObj(this::twinsOf)
+                .distinct()
+                .flatMap(twins -> leadingTwins.getOrDefault(twins, List.of()).stream())
+                .mapToInt(Integer::intValue);
+        return IntStream.concat(leading, Arrays.stream(rows)).sorted().distinct().toArray();
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
@@ -140,6 +171,14 @@ final class TransferXml implements PaymentFile {
 
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
+        int[] sent = withLeadingTwins(rows);
+        List<Answer> answers = post(gateway, sent, turn, wait);
+        return Arrays.stream(rows)
+                .mapToObj(row -> answers.get(Arrays.binarySearch(sent, row)))
+                .toList();
+    }
+
+    private List<Answer> post(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
@@ -151,7 +190,7 @@ final class TransferXml implements PaymentFile {
         var body = new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
         return gateway.send(body, turn, wait, outcomes -> {
             var next = Arrays.stream(rows).iterator();
-            if (keepsSalts) InstructionJson.readSalts(outcomes, salt -> salts.set(next.nextInt(), salt));
+            if (keepsSalts) InstructionJson.readSalts(outcomes, salt -> salts.updateAndGet(next.nextInt(), known -> salt.isEmpty() ? known : salt));
         });
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param content the hash of all that the transaction says
 /// @param amount in minor units, or 0 if the ledger cannot express it
 /// @param obstacle null if it can be sent as a transfer
+/// @param firstTwin if it is one of several [Twins], the id of the first
 public record Instruction(
         UUID id,
         Hash content,
@@ -17,4 +18,9 @@ public record Instruction(
         @Nullable AccountId to,
         long amount,
         long deadlineMs,
-        @Nullable Obstacle obstacle) {}
+        @Nullable Obstacle obstacle,
+        @Nullable UUID firstTwin) {
+    Instruction with(Obstacle found) {
+        return new Instruction(id, content, from, to, amount, deadlineMs, found, firstTwin);
+    }
+}

@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// with a file that is too large for one request or has several banks' payments.
 public final class InstructionJson {
     private static final List<String> FIELDS =
-            List.of("id", "content", "from", "to", "amount", "deadline_ms", "obstacle");
+            List.of("id", "content", "from", "to", "amount", "deadline_ms", "obstacle", "first_twin");
 
     private InstructionJson() {}
 
@@ -89,6 +89,7 @@ public final class InstructionJson {
         }
         if (instruction.obstacle() != null)
             json.writeStringProperty("obstacle", instruction.obstacle().label());
+        if (instruction.firstTwin() != null) json.writeStringProperty("first_twin", "" + instruction.firstTwin());
         json.writeEndObject();
     }
 
@@ -104,7 +105,8 @@ public final class InstructionJson {
                 to,
                 isWhole || fields.has("amount") ? words.amount(fields.text("amount")) : 0,
                 fields.has("deadline_ms") ? fields.number("deadline_ms") : Operation.NO_DEADLINE,
-                obstacle);
+                obstacle,
+                fields.has("first_twin") ? Vocabulary.id(fields.text("first_twin")) : null);
     }
 
     private static Hash content(String hex) {

@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
@@ -17,6 +18,7 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
     /// @param id the UETR, or else derived from the message's identifiers
     /// @param content the hash of all that it says, which a true resend has too
     /// @param amount the interbank settlement amount, with the decimals that were written
+    /// @param firstTwin if it is one of several [Twins], the id of the first
     public record Transaction(
             UUID id,
             Hash content,
@@ -26,7 +28,13 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
             String settlementDate,
             Period period,
             Party debtor,
-            Party creditor) {}
+            Party creditor,
+            @Nullable UUID firstTwin) {
+        Transaction asTwin(UUID first, Hash withTwins) {
+            return new Transaction(
+                    id, withTwins, references, currency, amount, settlementDate, period, debtor, creditor, first);
+        }
+    }
 
     /// The sender's names for a transaction, which the status report repeats.
     public record References(String instruction, String endToEnd, String transaction, String uetr) {}

@@ -45,7 +45,7 @@ final class MessageReader {
     private final XMLStreamReader2 xml;
     private final int maxTransactions;
     private final Map<Field, String> values = new EnumMap<>(Field.class);
-    private final Map<List<String>, Integer> timesSeen = new HashMap<>();
+    private final Map<List<String>, List<Integer>> placesByIdentifiers = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Content content = new Content();
@@ -79,6 +79,7 @@ final class MessageReader {
         }
         BigDecimal sum = transactions.stream().map(Transaction::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
         boolean totalsAgree = agrees(Field.CONTROL_SUM, sum) && agrees(Field.TOTAL, sum);
+        placesByIdentifiers.values().forEach(this::bindTwins);
         return new Message(version, required(Field.MESSAGE_ID), totalsAgree, transactions);
     }
 
@@ -152,6 +153,8 @@ final class MessageReader {
                 amount,
                 date,
                 Period.of(
+                        date,
+                        text(Field.CREATED),
                         timeOn(date, Field.FROM_TIME),
                         List.of(timeOn(date, Field.TILL_TIME), timeOn(date, Field.REJECT_TIME), text(Field.EXPIRY))),
                 party(
@@ -165,7 +168,8 @@ final class MessageReader {
                         Field.CREDITOR_MEMBER,
                         Field.CREDITOR_AGENT,
                         Field.CREDITOR_IBAN,
-                        Field.CREDITOR_ACCOUNT)));
+                        Field.CREDITOR_ACCOUNT),
+                null));
         OF_TRANSACTION.forEach(values::remove);
     }
 
@@ -184,11 +188,24 @@ final class MessageReader {
         return content.finish();
     }
 
+    /// Makes the content of each of several [Twins] cover them all.
+    private void bindTwins(List<Integer> places) {
+        if (places.size() == 1) return;
+        for (int place : places) content.note(transactions.get(place).content().toString());
+        Hash all = content.finish();
+        UUID first = transactions.get(places.getFirst()).id();
+        for (int place : places) {
+            Transaction twin = transactions.get(place);
+            content.note(twin.content() + " " + all);
+            transactions.set(place, twin.asTwin(first, content.finish()));
+        }
+    }
+
     private String timeOn(String date, Field time) {
         return text(time).isEmpty() ? "" : dayOf(date) + "T" + text(time);
     }
 
-    private static String dayOf(String date) {
+    static String dayOf(String date) {
         return date.substring(0, Math.min(date.length(), DATE_LENGTH));
     }
 
@@ -203,10 +220,11 @@ final class MessageReader {
                 // A system on the way may have changed how an accent or a space is encoded.
                 .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
                 .toList();
-        int occurrence = timesSeen.merge(identifiers, 1, Integer::sum);
+        List<Integer> places = placesByIdentifiers.computeIfAbsent(identifiers, _ -> new ArrayList<>(1));
+        places.add(transactions.size());
         Hash hash = Sha256.of("pacs.008-id/1", out -> {
             identifiers.forEach(out::text);
-            out.u32(occurrence);
+            out.u32(places.size());
         });
         // Version 8, so that it can never equal a UETR, which is version 4.
         return new UUID((hash.a() & ~0xF000L) | 0x8000L, (hash.b() & ~(1L << 62)) | Long.MIN_VALUE);

@@ -10,8 +10,10 @@ public enum Obstacle {
     INVALID_AMOUNT("AM12", true),
     NO_PAYER_ACCOUNT("AC02", true),
     NO_PAYEE_ACCOUNT("AC03", true),
-    /// A time to settle by, or from, has no date or no offset from UTC.
+    /// The settlement date is no date, or a time to settle by, or from, has no date or no offset from UTC.
     UNCLEAR_SETTLEMENT_TIME("DT01", true),
+    /// It is one of several [Twins], and their ids belong to another message.
+    ID_REUSED("AM05", true),
     /// It is never rejected for this, so it has no code.
     NOT_YET_DUE("", false),
     CONTROL_SUM_MISMATCH("AM10", false),

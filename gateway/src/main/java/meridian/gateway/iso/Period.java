@@ -1,5 +1,10 @@
 package meridian.gateway.iso;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Optional;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -9,22 +14,38 @@ import meridian.protocol.operation.Operation;
 ///
 /// @param isClear false if one of its times has no date or no offset from UTC, or is no time at all
 public record Period(long fromMs, long untilMs, boolean isClear) {
+    private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
     private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, true);
     private static final Period UNCLEAR = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, false);
 
+    /// @param date the settlement date, or empty
+    /// @param created when the message was made, or empty
     /// @param from a date and time, or empty
     /// @param limits likewise; the earliest counts
-    static Period of(String from, List<String> limits) {
+    static Period of(String date, String created, String from, List<String> limits) {
         try {
             long untilMs = ANY.untilMs;
             for (String limit : limits) {
                 if (!limit.isEmpty()) untilMs = Math.min(untilMs, Math.max(0, millis(limit)));
             }
             if (!from.isEmpty()) return new Period(millis(from), untilMs, true);
+            if (!date.isEmpty()) return new Period(beginningOf(date, created), untilMs, true);
             return untilMs == ANY.untilMs ? ANY : new Period(ANY.fromMs, untilMs, true);
         } catch (DateTimeParseException | ArithmeticException _) {
             return UNCLEAR;
         }
+    }
+
+    /// The sender's own midnight, by the offset that it wrote in the date or else in the time of making. With neither,
+    /// UTC's.
+    private static long beginningOf(String date, String created) {
+        ZoneOffset offset = offsetIn(date).or(() -> offsetIn(created)).orElse(ZoneOffset.UTC);
+        return LocalDate.parse(MessageReader.dayOf(date)).atStartOfDay().toInstant(offset).toEpochMilli();
+    }
+
+    private static Optional<ZoneOffset> offsetIn(String text) {
+        Matcher offset = OFFSET.matcher(text);
+        return offset.find() ? Optional.of(ZoneOffset.of(offset.group())) : Optional.empty();
     }
 
     private static long millis(String dateTime) {

@@ -54,8 +54,13 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Duration timeout) {
-        var attempt = new Attempt(this, instructions, rejecting, nanoTime.getAsLong() + timeout.toNanos());
-        return gateway.submit(attempt.operations(), turn, timeout).thenComposeAsync(attempt::answered, executor);
+        long deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
+        Twins.Round round = (some, own) -> {
+            var attempt = new Attempt(this, some, rejecting, deadlineNanos);
+            return gateway.submit(attempt.operations(), own, attempt.timeLeft())
+                    .thenComposeAsync(attempt::answered, executor);
+        };
+        return new Twins(instructions, turn, round).settle();
     }
 
     private static final class Attempt {

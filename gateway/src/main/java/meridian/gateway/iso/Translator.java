@@ -46,7 +46,8 @@ public record Translator(Directory directory, String currency, int decimals, lon
                 to,
                 amount,
                 transaction.period().untilMs(),
-                obstacle);
+                obstacle,
+                transaction.firstTwin());
         return new Payment(message, transaction, payerBank, instruction);
     }
 

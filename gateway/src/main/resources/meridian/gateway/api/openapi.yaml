@@ -308,6 +308,10 @@ paths:
                   obstacle:
                     type: string
                     description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed.
+                  first_twin:
+                    type: string
+                    format: uuid
+                    description: If its message has others with no UETR and the same identifiers, the id of the first. Send those up to the first that can be paid in the same request.
       responses:
         "200":
           description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`.

@@ -35,7 +35,7 @@ class SaltFileTest {
     @Test
     void aGatewayThatLacksTheSecretSaysSoAndRejectsNothing(@TempDir Path old, @TempDir Path fresh) throws IOException {
         var from = new AccountId(0, 1);
-        var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null);
+        var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null, null);
         Seal seal = SaltFile.open("B01", newKeyIn(old)).seal(CONTENT);
         var stored = new Operation.Transfer(sent.id(), from, from, 5, Operation.NO_DEADLINE, seal.reference(), false);
         var applied = Answer.certified(Outcome.APPLIED, 7, 0, true);

@@ -40,7 +40,7 @@ record MessageDesk(World world, int bank) {
         Genesis genesis = world.founding().genesis;
         Document document = Pacs008.read(new ByteArrayInputStream(pacs008.getBytes(UTF_8)), Integer.MAX_VALUE);
         List<Payment> payments = new Translator(
-                        Directory.of(genesis.roster()), genesis.currency(), genesis.decimals(), 0)
+                        Directory.of(genesis.roster()), genesis.currency(), genesis.decimals(), Long.MAX_VALUE)
                 .translate(document.messages()).stream()
                         .map(read -> new Payment(
                                 read.message(), read.transaction(), bank, listed(read.instruction(), listing)))
@@ -76,7 +76,8 @@ record MessageDesk(World world, int bank) {
                 isMoved ? new AccountId(written.bank(), written.number() + 1) : null,
                 read.amount(),
                 read.deadlineMs(),
-                isMoved ? null : Obstacle.UNKNOWN_PAYEE_ACCOUNT);
+                isMoved ? null : Obstacle.UNKNOWN_PAYEE_ACCOUNT,
+                read.firstTwin());
     }
 
     /// The only operation that this attempt may put on the ledger.

@@ -79,7 +79,7 @@ class IsoFuzzTest {
 
     @Test
     void everyDocumentThatIsTakenHasExactAmountsAndAWellFormedReport() throws Exception {
-        var translator = new Translator(directoryOf(DIRECTORY.getBytes(UTF_8)), "EUR", 2, 0);
+        var translator = new Translator(directoryOf(DIRECTORY.getBytes(UTF_8)), "EUR", 2, Long.MAX_VALUE);
         var reports = DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder();
 
         Fuzzer.run(documents(), IsoFuzzTest::changed, Invalid.class, input -> {

@@ -1,5 +1,7 @@
 package meridian.testkit.http;
 
+import java.time.ZoneOffset;
+import java.time.LocalDate;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
@@ -155,8 +157,35 @@ class IsoApiTest {
         assertStatuses(timed("2020-01-01", "<RjctTm>10:00:00Z</RjctTm>"), "RJCT TM01");
         assertStatuses(timed("2999-01-01", "<FrTm>10:00:00+01:00</FrTm>"), "PDNG");
         assertStatuses(timed("2020-01-01", "<FrTm>10:00:00+01:00</FrTm>"), "ACSC");
-        assertStatuses(timed("2999-01-01", "<TillTm>10:00:00Z</TillTm>"), "ACSC");
-        assertEquals("998.00", balance("B01-8"));
+        assertStatuses(timed("" + LocalDate.now(ZoneOffset.UTC), "<TillTm>23:59:59-12:00</TillTm>"), "ACSC");
+        assertStatuses(timed("2999-01-01", "<TillTm>10:00:00Z</TillTm>"), "PDNG");
+        assertStatuses(timed("2999-01-01", ""), "PDNG");
+        assertStatuses(timed("01.02.2020", ""), "RJCT DT01");
+        // Here that day has begun, and there not for at least two hours.
+        LocalDate today = LocalDate.now(ZoneOffset.ofHours(14));
+        assertStatuses(timed(today + "+14:00", ""), "ACSC");
+        assertStatuses(timed(today + "-12:00", ""), "PDNG");
+        assertEquals("997.00", balance("B01-8"));
+    }
+
+    @Test
+    void anotherMessageUnderTheSameIdentifiersCannotMoveATransactionToAnUnusedId() throws Exception {
+        String rent = transaction(randomUUID(), "B01-12", "B02-12", "1").replaceAll("<UETR>.*</UETR>", "");
+        String wages = named(rent, "Wages");
+        String fees = named(rent, "Fees");
+        String flawed = rent.replace("EUR", "USD");
+        assertStatuses(pacs008("alone", rent), "ACSC");
+        assertStatuses(pacs008("alone", wages, rent), "RJCT AM05", "RJCT AM05");
+        assertStatuses(pacs008("alone", flawed, fees, rent), "RJCT AM05", "RJCT AM05", "RJCT AM05");
+        for (int resend = 0; resend < 2; resend++) {
+            assertStatuses(pacs008("pair", rent, wages), "ACSC", "ACSC");
+            assertStatuses(pacs008("pair", rent, fees, wages), "RJCT AM05", "RJCT AM05", "RJCT AM05");
+            assertStatuses(pacs008("flawed", flawed, rent), "RJCT AM03", "ACSC");
+            assertStatuses(pacs008("flawed", flawed, flawed, rent), "RJCT AM03", "RJCT AM05", "RJCT AM05");
+            assertStatuses(pacs008("rejected", flawed), "RJCT AM03");
+            assertStatuses(pacs008("rejected", wages, rent), "RJCT DS02", "RJCT AM05");
+        }
+        assertEquals("996.00", balance("B01-12"));
     }
 
     /// Release 1.0.0 made exactly this transfer of a transaction.
