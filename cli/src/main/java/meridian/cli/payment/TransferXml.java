@@ -1,9 +1,5 @@
 package meridian.cli.payment;
 
-import java.util.ArrayList;
-import java.util.UUID;
-import java.util.HashMap;
-import java.util.Map;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,9 +9,13 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
@@ -86,7 +86,10 @@ final class TransferXml implements PaymentFile {
                 .distinct()
                 .flatMap(twins -> leadingTwins.getOrDefault(twins, List.of()).stream())
                 .mapToInt(Integer::intValue);
-        return IntStream.concat(leading, Arrays.stream(rows)).sorted().distinct().toArray();
+        return IntStream.concat(leading, Arrays.stream(rows))
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
@@ -190,7 +193,9 @@ final class TransferXml implements PaymentFile {
         var body = new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
         return gateway.send(body, turn, wait, outcomes -> {
             var next = Arrays.stream(rows).iterator();
-            if (keepsSalts) InstructionJson.readSalts(outcomes, salt -> salts.updateAndGet(next.nextInt(), known -> salt.isEmpty() ? known : salt));
+            if (keepsSalts)
+                InstructionJson.readSalts(
+                        outcomes, salt -> salts.updateAndGet(next.nextInt(), known -> salt.isEmpty() ? known : salt));
         });
     }
 

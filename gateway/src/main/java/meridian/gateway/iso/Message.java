@@ -1,11 +1,11 @@
 package meridian.gateway.iso;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 
 /// One pacs.008 as its sender wrote it, before any question of whether this ledger can take it. Text that the message
 /// does not have is empty.

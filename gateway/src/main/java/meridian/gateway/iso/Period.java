@@ -1,13 +1,13 @@
 package meridian.gateway.iso;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Optional;
-import java.time.ZoneOffset;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import meridian.protocol.operation.Operation;
 
 /// When a transaction's sender lets it settle, in milliseconds since 1970.
@@ -40,7 +40,10 @@ public record Period(long fromMs, long untilMs, boolean isClear) {
     /// UTC's.
     private static long beginningOf(String date, String created) {
         ZoneOffset offset = offsetIn(date).or(() -> offsetIn(created)).orElse(ZoneOffset.UTC);
-        return LocalDate.parse(MessageReader.dayOf(date)).atStartOfDay().toInstant(offset).toEpochMilli();
+        return LocalDate.parse(MessageReader.dayOf(date))
+                .atStartOfDay()
+                .toInstant(offset)
+                .toEpochMilli();
     }
 
     private static Optional<ZoneOffset> offsetIn(String text) {

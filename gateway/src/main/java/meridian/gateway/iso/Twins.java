@@ -84,7 +84,8 @@ final class Twins {
     private @Nullable Turn turnOf(int first, int end) {
         if (turn == null) return null;
         UUID label = turn.label();
-        if (end < instructions.size()) label = new UUID(~label.getMostSignificantBits(), label.getLeastSignificantBits());
+        if (end < instructions.size())
+            label = new UUID(~label.getMostSignificantBits(), label.getLeastSignificantBits());
         return new Turn(label, first == 0 ? turn.after() : null);
     }
 

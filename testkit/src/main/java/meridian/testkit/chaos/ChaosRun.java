@@ -1,17 +1,13 @@
 package meridian.testkit.chaos;
 
-import java.util.ArrayList;
-import meridian.testkit.chaos.history.Gateways;
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
@@ -23,6 +19,7 @@ import meridian.testkit.chaos.fault.Episode;
 import meridian.testkit.chaos.fault.Lookout;
 import meridian.testkit.chaos.fault.Nemesis;
 import meridian.testkit.chaos.history.Event;
+import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Header;
 import meridian.testkit.chaos.history.Plan;
 import meridian.testkit.chaos.history.Promise;
@@ -70,20 +67,16 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
             gateways.add(new Gateways(gateways.size(), cluster.gatewaysOf(bank), recorder));
         }
         try (var crew = new Crew()) {
-            Traffic.start(
-                    cluster,
-                    cluster.genesis(),
-                    gateways,
-                    http,
-                    plan,
-                    recorder,
-                    rate,
-                    crew);
+            Traffic.start(cluster, cluster.genesis(), gateways, http, plan, recorder, rate, crew);
             lookout.start(crew);
             recorder.note("recording " + rate + " transfers a second from " + Instant.now());
             long untilMicros = length.toNanos() / 1000;
             if (episodes.isEmpty()) watch(lookout, recorder, untilMicros);
-            else inject(new Nemesis(cluster, http, plan.header().banks(), gateways, lookout, recorder), recorder, untilMicros);
+            else
+                inject(
+                        new Nemesis(cluster, http, plan.header().banks(), gateways, lookout, recorder),
+                        recorder,
+                        untilMicros);
             recorder.add(Event.End::new);
             recorder.note("settling the last calls");
             recorder.expect(Promise.RECOVERS, "the callers", Crew.FINISHED, crew.finish(SETTLING));

@@ -1,8 +1,5 @@
 package meridian.testkit.chaos;
 
-import meridian.testkit.chaos.history.Event.Wording;
-import java.util.stream.Stream;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.chaos.history.Event.digestOf;
 
@@ -15,11 +12,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.testkit.chaos.check.Verdict;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Call;
+import meridian.testkit.chaos.history.Event.Wording;
 import meridian.testkit.chaos.history.Header;
 import meridian.testkit.chaos.history.Plan;
 import meridian.testkit.chaos.history.RecordFolder;
@@ -145,7 +145,7 @@ final class Sample {
 
     /// The first order's message with these transactions, of which `told` gets this status.
     void report(Wording told, String status, String code, String place, Wording... message) {
-        events.add(new Event.Report(26 * SECOND, 0, 1, List.of(message), told, status, code, place));
+        events.add(new Event.Report(26 * SECOND, 0, 1, false, List.of(message), told, status, code, place));
     }
 
     /// Pays the first order at this height. It moves nothing, so that no balance has to follow.
@@ -171,7 +171,11 @@ final class Sample {
         closing.merge(ACCOUNTS[0], mintedMinorUnits, Long::sum);
         save(folder, RecordFolder.OPENING, linesOf(balancesAt(0)));
         save(folder, RecordFolder.CLOSING, linesOf(closing));
-        save(folder, RecordFolder.TRANSFERS, Stream.concat(rows.stream().map(this::lineOf), orderLines.stream()).toList());
+        save(
+                folder,
+                RecordFolder.TRANSFERS,
+                Stream.concat(rows.stream().map(this::lineOf), orderLines.stream())
+                        .toList());
         return Verdict.on(folder);
     }
 

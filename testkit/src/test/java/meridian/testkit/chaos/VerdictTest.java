@@ -1,7 +1,5 @@
 package meridian.testkit.chaos;
 
-import meridian.testkit.chaos.history.Event.Wording;
-import org.junit.jupiter.params.provider.CsvSource;
 import static meridian.testkit.chaos.Sample.FOUNDERS;
 import static meridian.testkit.chaos.Sample.SECOND;
 import static meridian.testkit.chaos.Sample.SUCCESSORS;
@@ -19,6 +17,7 @@ import meridian.testkit.chaos.Sample.Row;
 import meridian.testkit.chaos.check.Verdict;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Call;
+import meridian.testkit.chaos.history.Event.Wording;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.RecordFolder;
 import meridian.testkit.chaos.history.Span;
@@ -26,6 +25,7 @@ import meridian.testkit.chaos.history.Status;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Each test doctors a sound record in one way, and expects exactly the promise that this breaks.

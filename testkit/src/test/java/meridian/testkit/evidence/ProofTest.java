@@ -74,6 +74,7 @@ class ProofTest {
         List<Statement> honest = List.of(
                 vote(PROPOSE, 1, 5),
                 vote(NOTARIZE, 1, 5),
+                vote(FINALIZE, 1, 5),
                 ofVersionOne(rivalVote(NOTARIZE, 1, 6)),
                 ofVersionOne(vote(FINALIZE, 1, 6)),
                 new Nullify(1, 1, new Rank(1, 6)),

@@ -1,7 +1,5 @@
 package meridian.testkit.http;
 
-import java.time.ZoneOffset;
-import java.time.LocalDate;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
@@ -15,6 +13,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
 import meridian.testkit.http.SmallLedger.Answer;

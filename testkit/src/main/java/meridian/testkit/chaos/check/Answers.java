@@ -1,19 +1,19 @@
 package meridian.testkit.chaos.check;
 
-import static meridian.testkit.chaos.history.Promise.READS_CURRENT;
 import static meridian.testkit.chaos.history.Promise.NEW_ONCE;
-import java.util.function.LongFunction;
-import java.util.BitSet;
 import static meridian.testkit.chaos.history.Promise.NOT_LOST;
 import static meridian.testkit.chaos.history.Promise.NOT_REORDERED;
 import static meridian.testkit.chaos.history.Promise.NOT_REPEATED;
 import static meridian.testkit.chaos.history.Promise.READS_ADVANCE;
+import static meridian.testkit.chaos.history.Promise.READS_CURRENT;
 import static meridian.testkit.chaos.history.Promise.READS_TRUE;
 import static meridian.testkit.chaos.history.Promise.REFUSED_STAYS_OUT;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Call;

@@ -41,7 +41,14 @@ final class Replay {
     private long lastPlace = Place.NONE;
     private long rows;
 
-    Replay(Plan plan, Spellings spellings, Balances opening, Sent sent, Listings listings, Reports reports, Findings findings) {
+    Replay(
+            Plan plan,
+            Spellings spellings,
+            Balances opening,
+            Sent sent,
+            Listings listings,
+            Reports reports,
+            Findings findings) {
         this.reports = reports;
         this.listings = listings;
         this.plan = plan;

@@ -17,8 +17,6 @@ import meridian.testkit.chaos.history.Plan;
 /// Holds the final statuses of each payment order against each other, and against the money that it moved. It knows
 /// an order by its bank and amount, so it trusts no id that a gateway derived.
 final class Reports {
-    private static final String DUPLICATE = "AM05";
-
     private record Order(int bank, long number) {}
 
     private final Map<Order, List<Report>> reports = new HashMap<>();
@@ -49,7 +47,10 @@ final class Reports {
                                     flaw,
                                     order,
                                     paid,
-                                    told.stream().map(Reports::describe).distinct().toList()));
+                                    told.stream()
+                                            .map(Reports::describe)
+                                            .distinct()
+                                            .toList()));
         });
     }
 
@@ -59,9 +60,7 @@ final class Reports {
         if (!paid.containsAll(places)) return "ACSC without a payment";
         if (!places.containsAll(paid)) return "a payment without ACSC";
         for (Report one : settled) {
-            if (one.wording() == Wording.NO_CREDITOR || one.wording() == Wording.OTHER_CURRENCY) {
-                return "ACSC for what cannot be paid";
-            }
+            if (isFlawed(one.wording())) return "ACSC for what cannot be paid";
             for (Report other : told) {
                 String flaw = flawBetween(one, other);
                 if (!flaw.isEmpty()) return flaw;
@@ -70,15 +69,22 @@ final class Reports {
         return "";
     }
 
-    /// In another message, a transaction that was paid may also be named as a duplicate.
+    /// Without a UETR a transaction belongs to its message. In another one it may be named as a duplicate, or
+    /// find its id used up by the rejection of a flawed transaction that came before it in its own.
     private static String flawBetween(Report settled, Report other) {
         boolean isSame = settled.wording() == other.wording();
         if (isSettled(other)) {
             if (isSame == settled.place().equals(other.place())) return "";
             return isSame ? "one transaction paid twice" : "one payment for two transactions";
         }
-        boolean isResend = settled.message().equals(other.message());
-        return isSame && (isResend || !other.code().equals(DUPLICATE)) ? "both ACSC and RJCT" : "";
+        boolean isResend = settled.hasUetr() || settled.message().equals(other.message());
+        boolean isExplained = other.code().equals("AM05")
+                || (other.code().equals("DS02") && isFlawed(settled.message().getFirst()));
+        return isSame && (isResend || !isExplained) ? "both ACSC and RJCT" : "";
+    }
+
+    private static boolean isFlawed(Wording wording) {
+        return wording == Wording.NO_CREDITOR || wording == Wording.OTHER_CURRENCY;
     }
 
     private static boolean isSettled(Report report) {
@@ -86,7 +92,7 @@ final class Reports {
     }
 
     private static String describe(Report report) {
-        return "%s in %s: %s %s%s"
+        return "%s in %s: %s %s %s"
                 .formatted(report.wording(), report.message(), report.status(), report.code(), report.place());
     }
 }

@@ -1,10 +1,10 @@
 package meridian.testkit.chaos.check;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Call;
@@ -39,7 +39,9 @@ final class Sent {
             if (write.call() != Call.SEND && write.call() != Call.RETRY && write.call() != Call.HEDGE) continue;
             refusedLast.get(bank).set(span.first(), span.end(), span.status() == Status.REFUSED);
             if (span.status() != Status.REFUSED) notRefused.get(bank).set(span.first(), span.end());
-            if (span.status() == Status.TIMED_OUT || write.call() == Call.HEDGE || hasTwoGateways(bank, write.atMicros())) {
+            if (span.status() == Status.TIMED_OUT
+                    || write.call() == Call.HEDGE
+                    || hasTwoGateways(bank, write.atMicros())) {
                 overlapped.get(bank).set(span.first(), span.end());
             }
         }

@@ -65,7 +65,8 @@ final class Service {
         if (event instanceof Event.Excuse excuse) excuses.add(excuse);
         if (event instanceof Event.Outage outage) outages.add(outage);
         if (event instanceof Event.Write write) noteCall(write);
-        if (event instanceof Event.Stall(long at, long late) && late > stall.micros()) stall = new Gap(ALL_BANKS, at - late, at);
+        if (event instanceof Event.Stall(long at, long late) && late > stall.micros())
+            stall = new Gap(ALL_BANKS, at - late, at);
     }
 
     void accept(Event event) {
@@ -150,7 +151,8 @@ final class Service {
         } else {
             lines.add("The record lists no faults, so neither these gaps nor the refusals are judged.");
         }
-        if (stall.micros() > 0) lines.add("The callers were short of CPU, which excuses nothing. Their longest stall:" + describe(stall));
+        if (stall.micros() > 0)
+            lines.add("The callers were short of CPU, which excuses nothing. Their longest stall:" + describe(stall));
         return lines;
     }
 

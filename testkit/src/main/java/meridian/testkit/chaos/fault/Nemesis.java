@@ -1,21 +1,19 @@
 package meridian.testkit.chaos.fault;
 
-import meridian.cli.cluster.ClusterHttp;
-import meridian.testkit.chaos.history.Gateways;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Survey;
 import meridian.testkit.chaos.history.Event;
+import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Recorder;
 
 /// Plays episodes of faults, drawn from a seed. Each starts from a cluster whose members have all caught up, which
@@ -42,7 +40,12 @@ public final class Nemesis {
     private int f;
 
     public Nemesis(
-            Cluster cluster, ClusterHttp http, List<String> banks, List<Gateways> gateways, Lookout lookout, Recorder recorder) {
+            Cluster cluster,
+            ClusterHttp http,
+            List<String> banks,
+            List<Gateways> gateways,
+            Lookout lookout,
+            Recorder recorder) {
         this.cluster = cluster;
         this.banks = banks;
         this.lookout = lookout;
@@ -262,23 +265,26 @@ public final class Nemesis {
         }
     }
 
-    /// The first round has a quorum and the second none. At the end both gateways reach for the bank at once.
+    /// The first round has a quorum and the second none. Before each, both gateways reach for the bank at once.
     private void duel() throws IOException, InterruptedException {
         List<Entry> pair = pair();
         for (int round = 0; round < DUEL_ROUNDS; round++) {
+            pair.forEach(rivals::askToTakeOver);
+            sleep(500, 1500);
             long fromMicros = recorder.nowMicros();
             int paused = round == 1 ? f + 1 : dice.nextInt(f + 1);
             rivals.duel(pair.getFirst(), pair.getLast(), members.subList(0, paused), dice);
-            excuse(fromMicros, entry -> paused > f || entry.name().equals(pair.getFirst().name()));
+            excuse(
+                    fromMicros,
+                    entry -> paused > f || entry.name().equals(pair.getFirst().name()));
             sleep(1000, 3000);
         }
-        pair.forEach(rivals::askToTakeOver);
-        sleep(2000, 4000);
     }
 
     /// The gateways of a bank that has two. If none has, one is given a spare.
     private List<Entry> pair() throws IOException {
-        List<Gateways> paired = gateways.stream().filter(own -> own.all().size() > 1).toList();
+        List<Gateways> paired =
+                gateways.stream().filter(own -> own.all().size() > 1).toList();
         if (!paired.isEmpty()) return some(paired, 1).getFirst().all();
         String bank = bank();
         Gateways own = gateways.get(banks.indexOf(bank));

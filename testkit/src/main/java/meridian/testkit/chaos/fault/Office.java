@@ -3,14 +3,11 @@ package meridian.testkit.chaos.fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import meridian.cli.Main;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
 

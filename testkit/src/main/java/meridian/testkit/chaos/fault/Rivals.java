@@ -20,14 +20,15 @@ record Rivals(Cluster cluster, ClusterHttp http, Levers levers, Recorder recorde
     /// One sleeps through the other's takeover, and takes the bank back as it wakes.
     ///
     /// @param members are paused meanwhile, so that writes and openings pile up if they leave no quorum
-    void duel(Entry sleeper, Entry usurper, List<Entry> members, Random dice)
-            throws IOException, InterruptedException {
+    void duel(Entry sleeper, Entry usurper, List<Entry> members, Random dice) throws IOException, InterruptedException {
+        askToTakeOver(sleeper);
+        Thread.sleep(dice.nextInt(500, 1500));
         for (Entry member : members) levers.pause(member);
         Thread.sleep(dice.nextInt(500));
         Entry process = cluster.process(sleeper.name());
         levers.pause(process);
         askToTakeOver(usurper);
-        Thread.sleep(dice.nextInt(500, 4000));
+        Thread.sleep(dice.nextInt(500, 5000));
         levers.heal(List.of(process));
         Thread.sleep(dice.nextInt(1500));
         askToTakeOver(sleeper);

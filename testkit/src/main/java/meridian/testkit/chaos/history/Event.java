@@ -42,7 +42,15 @@ public sealed interface Event {
     ///
     /// @param place `height/index`, or empty
     record Report(
-            long atMicros, int bank, int order, List<Wording> message, Wording wording, String status, String code, String place)
+            long atMicros,
+            int bank,
+            int order,
+            boolean hasUetr,
+            List<Wording> message,
+            Wording wording,
+            String status,
+            String code,
+            String place)
             implements Event {}
 
     /// A transfer's outcome or receipt, as of a height.

@@ -1,13 +1,12 @@
 package meridian.testkit.chaos.traffic;
 
-import java.util.SplittableRandom;
-import meridian.testkit.chaos.history.Gateways;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +20,7 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Kind;
+import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Status;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;

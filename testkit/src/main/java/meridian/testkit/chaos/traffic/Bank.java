@@ -18,6 +18,7 @@ final class Bank {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration READ_PAUSE = Duration.ofMillis(100);
     private static final Duration ORDER_PAUSE = Duration.ofSeconds(1);
+    private static final int FORGOTTEN_ONE_IN = 8;
     private static final int CONCURRENT_RETRIES = 6;
 
     /// Beyond this many unsettled arrays, new ones hold one transfer: enough to see when service is back.
@@ -44,7 +45,9 @@ final class Bank {
         SplittableRandom forReads = dice.split();
         SplittableRandom forMeddling = dice.split();
         SplittableRandom forOrders = dice.split();
-        crew.repeat(ORDER_PAUSE, () -> new Correspondent(teller, crew, orders.incrementAndGet(), forOrders).start(forOrders));
+        crew.repeat(
+                ORDER_PAUSE,
+                () -> new Correspondent(teller, crew, orders.incrementAndGet(), forOrders).start(forOrders));
         crew.start(() -> offer(Math.ceilDiv(transfersPerSecond, ARRAYS_PER_SECOND), dice));
         crew.repeat(READ_PAUSE, () -> read(forReads));
         crew.repeat(RETRY_PAUSE, () -> meddle(forMeddling));
@@ -71,7 +74,10 @@ final class Bank {
             answers = retry(array, dice);
         }
         unsettled.decrementAndGet();
-        if (answers.stream().allMatch(span -> span.status().isCertified())) remember(array, dice);
+        if (!answers.stream().allMatch(span -> span.status().isCertified())) return;
+        remember(array, dice);
+        // As a caller does that crashed before it stored the answer. A gateway that is paused hears this as it wakes.
+        if (dice.nextInt(FORGOTTEN_ONE_IN) == 0) teller.send(Call.REPEAT, array.first(), array.count(), dice);
     }
 
     private List<Span> retry(Array array, SplittableRandom dice) throws InterruptedException {

@@ -71,6 +71,7 @@ final class Correspondent {
                             at,
                             teller.bank(),
                             order,
+                            !uetr.isEmpty(),
                             wordings,
                             wording,
                             text(report, "TxSts"),
@@ -87,14 +88,14 @@ final class Correspondent {
             <IntrBkSttlmAmt Ccy="%s">%s</IntrBkSttlmAmt><IntrBkSttlmDt>2025-%s-01</IntrBkSttlmDt>
             <Dbtr><Nm>%s</Nm></Dbtr>%s%s<RmtInf><Ustrd>Invoice %d</Ustrd></RmtInf></CdtTrfTxInf>
             """.formatted(
-                        uetr,
-                        wording == Wording.OTHER_CURRENCY ? "XTS" : plan.header().currency(),
-                        teller.amount(order),
-                        wording == Wording.OTHER_DATE ? "02" : "01",
-                        wording == Wording.OTHER_DEBTOR ? "Second Ltd" : "First Ltd",
-                        Pacs.party("Dbtr", plan.spell(from)),
-                        wording == Wording.NO_CREDITOR ? "" : Pacs.party("Cdtr", plan.spell(to)),
-                        wording == Wording.OTHER_TEXT ? 2 : 1);
+                uetr,
+                wording == Wording.OTHER_CURRENCY ? "XTS" : plan.header().currency(),
+                teller.amount(order),
+                wording == Wording.OTHER_DATE ? "02" : "01",
+                wording == Wording.OTHER_DEBTOR ? "Second Ltd" : "First Ltd",
+                Pacs.party("Dbtr", plan.spell(from)),
+                wording == Wording.NO_CREDITOR ? "" : Pacs.party("Cdtr", plan.spell(to)),
+                wording == Wording.OTHER_TEXT ? 2 : 1);
     }
 
     private static Wording any(SplittableRandom dice) {

@@ -1,17 +1,15 @@
 package meridian.testkit.chaos.traffic;
 
-import meridian.testkit.chaos.history.Event;
-import java.util.List;
-import meridian.testkit.chaos.history.Gateways;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.genesis.Genesis;
+import meridian.testkit.chaos.history.Event;
+import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Plan;
 import meridian.testkit.chaos.history.Recorder;
 
