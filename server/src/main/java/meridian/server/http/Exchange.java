@@ -27,6 +27,7 @@ final class Exchange {
     private final int maxBodyBytes;
     private byte[] body = EMPTY;
     private int bodyBytes;
+    private int room;
     private long charged;
     private volatile @Nullable Semaphore turn;
 
@@ -41,21 +42,23 @@ final class Exchange {
         charge(OVERHEAD_BYTES);
     }
 
-    /// Charges for a body of this length before it comes, which spares copies and refuses early.
+    /// Charges for a body of this length before it comes, which refuses early.
     void makeRoom(long length) {
-        if (length <= body.length) return;
+        if (length <= room) return;
         if (length > maxBodyBytes) {
             throw new HttpError(413, "request_too_large", "a body may have at most " + maxBodyBytes + " bytes");
         }
-        int capacity = Math.clamp(2L * body.length, (int) length, maxBodyBytes);
-        charge(capacity - body.length);
-        body = Arrays.copyOf(body, capacity);
+        int wanted = Math.clamp(2L * room, (int) length, maxBodyBytes);
+        charge(wanted - room);
+        room = wanted;
     }
 
     void append(ByteBuf chunk) {
         int added = chunk.readableBytes();
         if (added == 0) return;
         makeRoom((long) bodyBytes + added);
+        // Memory follows the bytes that have come, which are paced. Announcing a length costs a caller nothing.
+        if (bodyBytes + added > body.length) body = Arrays.copyOf(body, (int) Math.min(room, 4L * (bodyBytes + added)));
         chunk.readBytes(body, bodyBytes, added);
         bodyBytes += added;
     }
