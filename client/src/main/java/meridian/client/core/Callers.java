@@ -4,6 +4,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
 import meridian.protocol.port.Loop;
+import meridian.protocol.stage.Stage;
+import meridian.protocol.stage.StageCounter;
+import meridian.protocol.stage.StageTotals;
 
 /// The submissions whose callers still wait, in order of arrival. One timer serves all their deadlines, since a
 /// timer cannot be cancelled and nearly every submission is answered long before its own.
@@ -13,6 +16,7 @@ final class Callers {
     private final Loop loop;
     private final Supplier<String> whyUnanswered;
     private final Untold untold = new Untold();
+    private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
     private int operations;
     private boolean sweepPlanned;
@@ -26,6 +30,16 @@ final class Callers {
 
     Untold untold() {
         return untold;
+    }
+
+    /// Safe on any thread.
+    StageTotals stages() {
+        return stages.totals();
+    }
+
+    /// Counts the stages of that many of a submission's operations, whose certificate has just been verified.
+    void certified(Submission submission, int count, long sealedNanos, long signedNanos) {
+        stages.add(count, submission.calledNanos(), sealedNanos, signedNanos, loop.nanoTime());
     }
 
     /// The size of all waiting submissions together.

@@ -30,6 +30,7 @@ import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.stage.StageTotals;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's way into the ledger: it submits exactly once, believes only certificates, and never reads backwards.
@@ -99,6 +100,11 @@ public final class Gateway implements Receiver {
         return engine.status();
     }
 
+    /// Where the operations that it has signed and had certified spent their time: see [Stage#AT_GATEWAY].
+    public StageTotals stages() {
+        return engine.tenure.writes().callers().stages();
+    }
+
     /// Submits one operation.
     ///
     /// @throws IllegalArgumentException if it acts on another bank's account
@@ -126,7 +132,7 @@ public final class Gateway implements Receiver {
 
     /// The same, for one of several writes that must apply in order and are under way together.
     public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Duration timeout) {
-        var submission = Submission.of(packed, turn, deadlineNanos(timeout));
+        var submission = Submission.of(packed, turn, loop.nanoTime(), deadlineNanos(timeout));
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();
     }

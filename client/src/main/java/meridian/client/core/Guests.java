@@ -117,8 +117,11 @@ final class Guests {
         }
 
         private void submit(Errand.Submit errand) {
-            var submission =
-                    Submission.of(errand.operations().array(), errand.turn(), loop.nanoTime() + errand.timeoutNanos());
+            var submission = Submission.of(
+                    errand.operations().array(),
+                    errand.turn(),
+                    loop.nanoTime(),
+                    loop.nanoTime() + errand.timeoutNanos());
             errand.answered().stream().forEach(position -> submission.answer(position, Status.PENDING, ""));
             waiting.add(submission);
             var _ = submission.future().thenAccept(answers -> {

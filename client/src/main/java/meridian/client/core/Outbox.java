@@ -272,7 +272,7 @@ final class Outbox {
     /// Hashing is a quarter of a busy loop's work, so a large batch is signed beside it, and the next waits for that.
     private void sign(Parcel parcel) {
         ChainHead head = signedHead;
-        byte[] operations = parcel.seal();
+        byte[] operations = parcel.seal(loop.nanoTime());
         int count = parcel.count();
         Supplier<Batch> work = () -> Batch.after(head, domain, signer, environment.bank(), operations, count);
         if (operations.length < LARGE_BATCH_BYTES) {

@@ -37,6 +37,7 @@ final class Parcel {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final long begunNanos;
+    private long sealedNanos;
     private long signedNanos;
     private final List<Run> runs = new ArrayList<>(2);
     private int pruneAtRuns = 64;
@@ -106,7 +107,8 @@ final class Parcel {
     }
 
     /// Ends the gathering, and returns the packed operations.
-    byte[] seal() {
+    byte[] seal(long nowNanos) {
+        sealedNanos = nowNanos;
         if (operations.length != sizeBytes()) operations = Arrays.copyOf(operations, sizeBytes());
         return operations;
     }
@@ -161,6 +163,7 @@ final class Parcel {
         }
         callers.untold().add(height, firstIndex, untold);
         for (Run run : runs) {
+            callers.certified(run.submission, run.length, sealedNanos, signedNanos);
             if (run.submission.isAnswered()) callers.update(run.submission);
         }
         runs.clear();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// changes after that.
 final class Submission implements Answers {
     private final CompletableFuture<Answers> future = new CompletableFuture<>();
+    private final long calledNanos;
     private final long deadlineNanos;
     private final Status[] statuses;
     private final String[] reasons;
@@ -29,9 +30,10 @@ final class Submission implements Answers {
     private int unanswered;
     private boolean hasOpenAnswer;
 
-    private Submission(byte[] operations, int count, @Nullable Turn turn, long deadlineNanos) {
+    private Submission(byte[] operations, int count, @Nullable Turn turn, long calledNanos, long deadlineNanos) {
         this.turn = turn;
         this.operations = operations;
+        this.calledNanos = calledNanos;
         this.deadlineNanos = deadlineNanos;
         statuses = new Status[count];
         reasons = new String[count];
@@ -42,7 +44,7 @@ final class Submission implements Answers {
     }
 
     /// Checks on the caller's thread that the operations can be put into batches.
-    static Submission of(byte[] operations, @Nullable Turn turn, long deadlineNanos) {
+    static Submission of(byte[] operations, @Nullable Turn turn, long calledNanos, long deadlineNanos) {
         int count = 0;
         int groupCount = 0;
         int groupStart = 0;
@@ -61,7 +63,7 @@ final class Submission implements Answers {
         } catch (MalformedException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
-        return new Submission(operations, count, turn, deadlineNanos);
+        return new Submission(operations, count, turn, calledNanos, deadlineNanos);
     }
 
     CompletableFuture<Answers> future() {
@@ -70,6 +72,10 @@ final class Submission implements Answers {
 
     byte[] operations() {
         return operations;
+    }
+
+    long calledNanos() {
+        return calledNanos;
     }
 
     long deadlineNanos() {

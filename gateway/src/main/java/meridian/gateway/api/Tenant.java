@@ -16,6 +16,7 @@ import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.SaltKeys;
+import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
 
 /// One bank that this process serves, with its metrics.
@@ -50,6 +51,7 @@ public final class Tenant {
         this.gatewayKeyFile = gatewayKeyFile;
         Tags bank = Tags.of("bank", name);
         this.writes = metrics.latency("gateway.write", "From an HTTP write to its answer", bank);
+        metrics.stages("gateway.stage", Stage.AT_GATEWAY, bank, hosted.gateway()::stages);
         metrics.watch(hosted.network(), bank);
         for (Status status : Status.values()) {
             Tags tags = bank.and("status", status.label());

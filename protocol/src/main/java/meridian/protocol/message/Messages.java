@@ -26,6 +26,7 @@ public final class Messages {
             case FollowMessage m -> FollowMessage.VARIANTS.write(out.u8(3), m);
             case MembershipMessage m -> MembershipMessage.VARIANTS.write(out.u8(4), m);
             case EvidenceMessage m -> EvidenceMessage.VARIANTS.write(out.u8(5), m);
+            case MonitorMessage m -> MonitorMessage.VARIANTS.write(out.u8(6), m);
         }
     }
 
@@ -42,6 +43,7 @@ public final class Messages {
             case 3 -> FollowMessage.VARIANTS.read(in);
             case 4 -> MembershipMessage.VARIANTS.read(in);
             case 5 -> EvidenceMessage.VARIANTS.read(in);
+            case 6 -> MonitorMessage.VARIANTS.read(in);
             default -> throw new MalformedException("unknown family of message");
         };
     }

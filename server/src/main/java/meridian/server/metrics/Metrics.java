@@ -3,6 +3,7 @@ package meridian.server.metrics;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -17,9 +18,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import meridian.protocol.json.Json;
 import meridian.protocol.message.Lane;
+import meridian.protocol.stage.Stage;
+import meridian.protocol.stage.StageTotals;
 import meridian.server.http.Response;
 import meridian.transport.network.TlsNetwork;
 import meridian.transport.network.Traffic;
@@ -72,6 +76,27 @@ public final class Metrics {
                 .tags(tags)
                 .serviceLevelObjectives(LATENCY_BUCKETS)
                 .register(registry);
+    }
+
+    /// The counters `NAME.seconds`, for each `stage`, and `NAME.operations`. The ratio of their rates is a mean.
+    public void stages(String name, List<Stage> stages, Tags tags, Supplier<StageTotals> totals) {
+        counter(
+                name + ".operations",
+                "Operations whose stages were timed",
+                tags,
+                () -> totals.get().operations());
+        for (Stage stage : stages) {
+            counter(
+                    name + ".seconds",
+                    "The time that all operations together spent in the stage",
+                    tags.and("stage", Json.nameOf(stage)),
+                    () -> totals.get().secondsIn(stage));
+        }
+    }
+
+    /// Gauges whose tags come and go.
+    public MultiGauge gauges(String name, String help) {
+        return MultiGauge.builder("meridian." + name).description(help).register(registry);
     }
 
     public void watch(TlsNetwork network, Tags tags) {

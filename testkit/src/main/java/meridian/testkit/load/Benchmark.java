@@ -26,6 +26,7 @@ import meridian.testkit.load.drive.Doors;
 import meridian.testkit.load.drive.Driver;
 import meridian.testkit.load.drive.HttpDoors;
 import meridian.testkit.load.drive.SdkDoors;
+import meridian.testkit.load.report.Breakdown;
 import meridian.testkit.load.report.Figures;
 import meridian.testkit.load.report.Report;
 import meridian.testkit.load.traffic.AccountDirectory;
@@ -75,29 +76,35 @@ public final class Benchmark {
     public void run() throws IOException, InterruptedException, ExecutionException {
         try (var http = new ClusterHttp(cluster)) {
             var exports = new NodeExports(cluster, http, spellings);
-            if (reportsHere()) lead(exports);
+            if (reportsHere()) lead(exports, new Scraper(cluster, http));
             else follow(new Guest(cluster, http));
         }
     }
 
-    private void lead(NodeExports exports) throws IOException, InterruptedException, ExecutionException {
+    private void lead(NodeExports exports, Scraper scraper)
+            throws IOException, InterruptedException, ExecutionException {
         // Exports take seconds, as do taking the gateways over and handing them back, so these overlap.
         Future<Balances> before = inBackground(() -> exports.balances(0));
         Future<Balances> after;
         Traffic traffic;
         Transcript transcript;
+        Breakdown breakdown;
         try (var convener = new Convener(cluster, banks());
                 Doors doors = openDoors()) {
             Start start = start(present(before.get().accounts()));
             traffic = workload.traffic(start);
             convener.start(workload.terms(), start);
-            transcript = convener.collect(drive(doors, traffic, start));
+            scraper.begin(); // A process's first scrape is costly, and belongs in the warm-up.
+            Transcript own = drive(doors, traffic, start, scraper::begin);
+            breakdown = scraper.end();
+            transcript = convener.collect(own);
             Terminal.note("checking every outcome and balance");
             long lastHeight = Math.max(transcript.highestHeight(), before.get().height());
             after = inBackground(() -> exports.balances(lastHeight));
         }
         var figures = new Figures(traffic, transcript, workload.period());
         report.setAll(Report.of(figures, transcript, spellings.banks()));
+        breakdown.addTo(report);
         long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
         Findings findings = check(exports, traffic, transcript, before.get(), after.get());
         Report.addFindings(report, findings);
@@ -130,7 +137,7 @@ public final class Benchmark {
     private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
         try (Doors doors = openDoors()) {
             Start start = guest.join(workload.terms());
-            guest.handIn(drive(doors, workload.traffic(start), start));
+            guest.handIn(drive(doors, workload.traffic(start), start, () -> {}));
         }
     }
 
@@ -142,7 +149,7 @@ public final class Benchmark {
                 cluster, banks(), spellings, hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS);
     }
 
-    private Transcript drive(Doors doors, Traffic traffic, Start start)
+    private Transcript drive(Doors doors, Traffic traffic, Start start, Runnable afterWarmup)
             throws InterruptedException, ExecutionException {
         Terminal.note("warming up");
         Traffic prelude = workload.prelude(start);
@@ -154,6 +161,7 @@ public final class Benchmark {
         return driver.run((nowNanos, answered, total) -> {
             if (!isMeasuring && nowNanos >= workload.period().startNanos()) {
                 isMeasuring = true;
+                afterWarmup.run();
                 onMeasuring.run();
             }
             progress.report(() -> "%d s: %,d of %,d answered".formatted(nowNanos / 1_000_000_000, answered, total));

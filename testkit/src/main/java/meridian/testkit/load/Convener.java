@@ -43,6 +43,7 @@ final class Convener implements AutoCloseable {
     private final Map<String, CompletableFuture<byte[]>> arrivals = new TreeMap<>();
     private final Map<String, CompletableFuture<byte[]>> transcripts = new TreeMap<>();
     private final CompletableFuture<Response> started = new CompletableFuture<>();
+    private final CompletableFuture<Response> received = new CompletableFuture<>();
     private final IoThreads threads = new IoThreads("convener", 1);
     private final @Nullable HttpServer server;
 
@@ -59,7 +60,6 @@ final class Convener implements AutoCloseable {
 
     private HttpServer listen(Cluster cluster, Token token) {
         var routes = new Routes(Map.of(token, "bench"));
-        var received = CompletableFuture.completedFuture(Response.of(200, BYTES, new byte[0]));
         routes.add("POST", JOIN + "{host}", request -> admit(request, token, arrivals, started));
         routes.add("POST", TRANSCRIPTS + "{host}", request -> admit(request, token, transcripts, received));
         var tls = new HttpSettings.Tls(
@@ -91,7 +91,9 @@ final class Convener implements AutoCloseable {
         started.complete(Response.of(200, BYTES, start.encoded()));
     }
 
+    /// The other hosts keep their gateways open until this is called.
     Transcript collect(Transcript own) throws InterruptedException, ExecutionException {
+        received.complete(Response.of(200, BYTES, new byte[0]));
         var parts = new ArrayList<>(List.of(own));
         for (var part : transcripts.entrySet()) parts.add(Reader.decode(await(part), Transcript::read));
         return Transcript.merge(parts);
@@ -112,7 +114,9 @@ final class Convener implements AutoCloseable {
 
     @Override
     public void close() {
-        started.completeExceptionally(new HttpError(409, "called_off", "the first host called the run off"));
+        var calledOff = new HttpError(409, "called_off", "the first host called the run off");
+        started.completeExceptionally(calledOff);
+        received.completeExceptionally(calledOff);
         if (server != null) server.close();
         threads.close();
     }

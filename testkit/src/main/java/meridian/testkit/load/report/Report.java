@@ -33,6 +33,7 @@ public final class Report {
                         "worst_bank_p99_ms",
                         figures.banks().get(figures.worstBank()).percentileMs(99))
                 .put("worst_bank", banks.get(figures.worstBank()))
+                .put("mean_ms", all.meanMs())
                 .put("p999_ms", all.percentileMs(99.9))
                 .put("seconds", figures.period().seconds())
                 .put("certified", all.finished())
@@ -104,6 +105,7 @@ public final class Report {
                 json.path("worst_bank_p99_ms"),
                 json.path("worst_bank").asString(),
                 json.path("max_ms"));
+        Breakdown.print(json, out);
         JsonNode reads = json.path("reads");
         if (reads.isObject()) {
             out.printf(

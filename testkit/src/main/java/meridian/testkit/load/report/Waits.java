@@ -65,6 +65,10 @@ public final class Waits {
         return Math.min(roundedMs(micros.getValueAtPercentile(percentile) * 1000), maxMs());
     }
 
+    public double meanMs() {
+        return roundedMs(Math.round(micros.getMean() * 1000));
+    }
+
     public double maxMs() {
         return roundedMs(maxNanos);
     }
