@@ -1,5 +1,7 @@
 package meridian.testkit.simulation.search;
 
+import meridian.testkit.simulation.Host;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import meridian.testkit.simulation.Consortium;
@@ -21,6 +23,10 @@ public final class RandomRun {
     private static final int EXTENDED_EVERY = 20;
 
     private static final int EXTENDED_REMAINDER = 11;
+    /// One seed in this many first plays an [Overload], on a consortium of its own.
+    private static final int OVERLOAD_EVERY = 20;
+
+    private static final int OVERLOAD_REMAINDER = 7;
     private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
     private static final double SHARE_WITH_DUELS = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
@@ -51,12 +57,23 @@ public final class RandomRun {
     ///
     /// @throws AssertionError if a promise is broken or anything throws, with the command that repeats it
     public static Counts run(long seed) {
+        if (seed % OVERLOAD_EVERY == OVERLOAD_REMAINDER) {
+            var overload = new Overload(seed);
+            explaining(seed, overload.consortium(), () -> {
+                overload.play();
+                return Counts.NONE;
+            });
+        }
         var run = new RandomRun(seed);
+        return explaining(seed, run.consortium, run::play);
+    }
+
+    private static Counts explaining(long seed, Consortium consortium, Supplier<Counts> plot) {
         try {
-            return run.play();
+            return plot.get();
         } catch (RuntimeException | Error e) {
             throw new AssertionError(
-                    "seed " + seed + " failed at " + run.consortium.now().toMillis() + " ms: " + e.getMessage()
+                    "seed " + seed + " failed at " + consortium.now().toMillis() + " ms: " + e.getMessage()
                             + "\nRepeat it with: ./meridian simulate --seed " + seed + " --trace",
                     e);
         }
@@ -73,6 +90,7 @@ public final class RandomRun {
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
         strike();
+        consortium.hosts().forEach(Host::requireBoundedMemory);
         consortium.note("ends, and a bare quorum is healed");
         var recovery = new Recovery(stage);
         Duration resumed = recovery.withBareQuorum();
