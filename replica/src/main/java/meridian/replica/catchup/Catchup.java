@@ -42,6 +42,9 @@ public final class Catchup implements Part {
     private static final int MESSAGE_BYTES = 256 << 10;
 
     private static final int SHARE_BYTES = 12 << 20;
+    /// Any number of watchers may lie, so they are turned away while this much waits in all.
+    private static final int BYTES_OPEN_TO_WATCHERS = 64 << 20;
+
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
     private static final int TICKS_PER_ROUND = 4;
@@ -72,9 +75,9 @@ public final class Catchup implements Part {
         this.follower = follower;
         context = new Context(platform, follower);
         loop = platform.loop("catchup");
-        toCatchup = new Mailbox<>(loop, SHARE_BYTES, MAX_WAIT);
-        toStorage = new Mailbox<>(follower.blocks().loop(), SHARE_BYTES, MAX_WAIT);
-        toSnapshots = new Mailbox<>(follower.snapshots().loop(), SHARE_BYTES, MAX_WAIT);
+        toCatchup = new Mailbox<>(loop, this::shareOf, MAX_WAIT);
+        toStorage = new Mailbox<>(follower.blocks().loop(), this::shareOf, MAX_WAIT);
+        toSnapshots = new Mailbox<>(follower.snapshots().loop(), this::shareOf, MAX_WAIT);
         sources = new Sources(context, loop);
         fetcher = new BlockFetcher(context, loop, sources);
         keeper = new Keeper(context, identity);
@@ -160,6 +163,11 @@ public final class Catchup implements Part {
                         .mapToLong(gap -> gap.last() - gap.first() + 1)
                         .sum(),
                 keeper.archivedHeight());
+    }
+
+    private long shareOf(Peer.Node peer) {
+        long heldBytes = toCatchup.heldBytes() + toStorage.heldBytes() + toSnapshots.heldBytes();
+        return heldBytes < BYTES_OPEN_TO_WATCHERS || context.mayHoldSeat(peer) ? SHARE_BYTES : 0;
     }
 
     private boolean isRecent(FollowerStatus status) {
