@@ -1,42 +1,72 @@
-# Why overload collapsed
+# Recovering from an overload
 
 ## The problem
 
-With seven core nodes and the load generator on one 32-core machine, offering 500,000 transfers/s got only 120,000 to
-180,000 certified, and waits grew for as long as the run lasted. No thread was saturated.
+`testkit/drills/overload` runs seven members, 15 million accounts and the benchmark on ten cores. For a minute it offers over
+three times what is certified, while two members are starved of CPU and a third is paused for 0.3 s in every second. Then the load
+falls to 20,000/s, and the starved members stay starved. The aim: that load is served within 5 s, and every member is current within
+20 s, in ten runs of ten. **That is not met yet.** The last section has the cause.
 
-## What it was not
+The release, on a busy machine, one run each:
 
-Putting every data folder in memory changed little (142,000/s against 122,000), so it was not the disk. Huge pages with
-Shenandoah did not end it either.
+| Starved members | Offered | Light load refused | All current after |
+|---|---|---|---|
+| One core each | 600,000/s | 72%, to the end of the 30 s | At once |
+| One core for both | 900,000/s | 45%, to the end | Over 29 s, and four fetches of the state |
 
-## What it was
+## Causes, and what each cure gained
 
-CPU time by thread showed a node's receiving threads at up to 1.6 cores, far more than the certified rate could explain.
-Thirty full gateway windows hold 120 MB, which was 17 s of work. A bank's turn then came less often than its resend
-timer, so every gateway kept sending its whole window to every member, which hashed each copy and checked its signature.
+Each row is one run with one core for both starved members, at 900,000/s on a busy machine. Other changes landed between them.
 
-| Change | Reason |
-|---|---|
-| A stall resends only the oldest 64 batches or 128 KiB, and twice that whenever just the resent part lands | A stall rarely means a loss. When it does, 1,000 lost batches are still made good within 3 s in the simulator |
-| A gateway refuses writes while its backlog moves but is over a second old | The window bounds bytes, not waiting |
-| Near its limit of uncertified bytes, the leader waits for room for a whole block | It refilled each bit of room as it opened, so blocks stayed as small as when the backlog began |
+| With | Served after | Note |
+|---|---|---|
+| Bounded searches of history, a gateway's back-off, no live batches for a member that is far behind | 14 s | No longer stuck, but 15 to 20 s of backlog had to drain |
+| And `BacklogLimit` | 2 s | Waits in the overload fell from about 20 s to 1 s. Certified rose from 131,000 to 163,000/s |
 
-## Measurements
+- **Searches of history** queued without bound, so every answer came after its gateway had asked again. A repeat now replaces its
+  waiting copy, and nothing waits over 1 s. Its gain was not measured apart from the gateway's back-off.
+- **The gateway's backlog was bounded by the age of its oldest write.** That opens the door again whenever the oldest is young, and a
+  second of the offered load is many seconds of work. Once overloaded, a gateway now holds only what the last second certified. Half
+  a second was rejected on paper: a ledger that takes longer than that would shrink the limit for good.
+- **"Far behind" was 256 blocks,** which under overload is 25 s. A profile showed the member fetching every batch from its peers beside
+  its catch-up, for about a sixth of its CPU. It is now 2 s as well.
+- **Fixed timeouts** made a starved node give up each source in turn, and each new request put another copy of the answer into its
+  own queue. The simulator found this: one node stood at a height for over 5 s and asked for it 50 times. Timeouts now double once f+1
+  sources have seemed slow. Together with pausing replay beside a sure transfer, 15 of 16 seeds passed where 14 had.
+- **Honest COMMITs became strays** where a lagging witness held fewer than a quorum of them. f+1 members' own word now shows the
+  result, with no signature check. Not measured by itself.
 
-`bench --rate 500000 --no-retry` for 14 s, with 15 million accounts, one run each. The host took a varying share of the
-CPU away, so only the first two rows compare fairly.
+## The simulator's costs
 
-| Version | CPU lost to the host | Certified/s | Longest wait | A node's receiving threads | A node's CPU for each transfer |
-|---|---|---|---|---|---|
-| Before | 23% | 63,000 | 18 s | 1.59 cores | about 23 µs |
-| With the gateway's two changes | 19% | 156,000 | 16 s | 0.33 cores | about 10 µs |
-| With the leader's too | 1% | 429,000 | 1.9 s | 0.65 cores | about 6 µs |
+Work is free unless a plot limits a machine's cores, so other seeds and scenarios keep their timing and their speed. An operation
+stands for 200, so that a few thousand a second overload a ledger. The first scale was wrong: it made a block's header as dear as its
+transfers, and a light load was then an overload too. Replies of 512 KB were wrong in the same way, since a task keeps the share of the
+cores that it began with. With both corrected, 60 seeds of 60 pass.
 
-How much of the last step is the leader's change and how much the quieter host is not known. Every run still had several
-needless changes of leader, most for slowness.
+**The plot does not find the stuck overload.** With the bound on searches and the gateway's back-off removed, 24 seeds of 24 passed, and
+so they did with the shedding of batches and the doubling of timeouts removed. A guess: its gateways seldom miss a result, and eight
+banks' searches are too few to fill a member. Scenarios in `BehindTest` hold those cures instead.
 
-## What limits it next
+## What is still missed
 
-One thread writes a bank's id index. At 430,000/s those threads used 1.2 cores in all, or 2.7 µs for each id, so one
-gateway should top out near 350,000/s. That is an estimate, not a measurement.
+On a quiet machine with three drills side by side, 800,000/s against 153,000 to 262,000/s certified:
+
+| Benchmark | Starved members | Runs | Served after | All current after |
+|---|---|---|---|---|
+| As it is | One core each | 10 | 19 s once, otherwise not in 30 s | 10 to 27 s |
+| As it is | One core for both | 2 | 5 s | Over 29 s |
+| Does not resend a first attempt's `pending: overloaded` | One core each | 1 | 2 s | 4 s |
+| The same | One core for both | 2 | 1 s | Over 29 s; about 39 s by one log |
+
+No answer was wrong in any run.
+
+**Resends keep the overload alive.** A gateway that cannot say `refused` says `pending: overloaded`, and its caller must then resend
+until the transfer is certified. The benchmark does so at up to twice the bank's rate, with no back-off, which adds to the gateway's work.
+Those twelve runs had 15 to 76 million resends, and where it lasted the ledger went on certifying about 200,000/s of them: the load was not light.
+A gateway whose ticks were late took itself for frozen and answered so, but curing that did not end it. The next suspect is the
+gateway's inbox, which answers so when it is full. The variant of the benchmark was taken out again, because a transfer that is
+answered so may have been admitted, and because it hides what a bank would meet. A reason of its own for "this attempt was never
+looked at" would let a caller drop a first attempt safely.
+
+**Half a core is too little for 20 s.** Fetching the state took 7 to 14 s there and loading it 3 to 6 s, and under overload the newest
+snapshot is over 10 s old, so one or two such rounds and a replay follow.
