@@ -1,7 +1,5 @@
 package meridian.testkit.catchup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.LongStream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.catchup.Stories.awaitCurrent;
@@ -13,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Query;
 import meridian.protocol.message.ClientMessage.Reply;
@@ -20,7 +20,6 @@ import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Manifest;
 import meridian.protocol.message.FollowMessage.WantBlocks;
-
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Question;
 import meridian.testkit.simulation.Consortium;
@@ -34,10 +33,16 @@ class BehindTest {
         Consortium consortium = busy(plan(31));
         SimNode member = consortium.voters().getLast();
         var gateway = new Peer.Gateway(0, 1);
-        var starved = consortium.network().drop(sent -> sent.isTo(member)
-                && (sent.carries(Blocks.class) || sent.carries(Manifest.class) || sent.carries(ConsensusMessage.class)));
+        var starved = consortium
+                .network()
+                .drop(sent -> sent.isTo(member)
+                        && (sent.carries(Blocks.class)
+                                || sent.carries(Manifest.class)
+                                || sent.carries(ConsensusMessage.class)));
 
-        consortium.within(ofSeconds(5)).await("it to decline batches", () -> !member.replica().wants(gateway, Lane.DATA));
+        consortium
+                .within(ofSeconds(5))
+                .await("it to decline batches", () -> !member.replica().wants(gateway, Lane.DATA));
         assertTrue(member.replica().wants(gateway, Lane.QUERIES));
 
         starved.end();
@@ -49,7 +54,9 @@ class BehindTest {
     void aNodeToWhichEverySourceSeemsSlowAsksLessAndLessOften() {
         Consortium consortium = busy(plan(32).standbys(1));
         SimNode standby = consortium.node("standby-1");
-        consortium.network().hold(sent -> sent.isTo(standby) && (sent.carries(Blocks.class) || sent.carries(Manifest.class)));
+        consortium
+                .network()
+                .hold(sent -> sent.isTo(standby) && (sent.carries(Blocks.class) || sent.carries(Manifest.class)));
         consortium.runFor(ofSeconds(10));
 
         var requests = watch(consortium, WantBlocks.class, sent -> sent.isFrom(standby));
@@ -64,23 +71,31 @@ class BehindTest {
         consortium.accountHolding(100);
         SimNode member = consortium.members().getFirst();
         consortium.runFor(ofMillis(500));
-        
+
         var replies = watch(consortium, Reply.class, sent -> ((Reply) sent.message()).id() >= 1000);
 
         member.holdUp("history", ofMillis(300));
-        List<Query> repeats = LongStream.range(1000, 1020).mapToObj(id -> new Query(id, 1, new Question.Chain(0, 0))).toList();
+        List<Query> repeats = LongStream.range(1000, 1020)
+                .mapToObj(id -> new Query(id, 1, new Question.Chain(0, 0)))
+                .toList();
         var asked = new AtomicBoolean();
-        consortium.network().alter(sent -> sent.isFrom(consortium.bank(0).gateway()) && sent.isTo(member) && !asked.getAndSet(true)
-                ? repeats : List.of(sent.message()));
+        consortium
+                .network()
+                .alter(sent -> sent.isFrom(consortium.bank(0).gateway()) && sent.isTo(member) && !asked.getAndSet(true)
+                        ? repeats
+                        : List.of(sent.message()));
         consortium.bank(0).account(0).pay(consortium.bank(0).account(7), 1);
         consortium.runFor(ofSeconds(1));
 
-        assertEquals(List.of(1000L, 1019L), replies.stream().map(sent -> ((Reply) sent.message()).id()).toList());
+        assertEquals(
+                List.of(1000L, 1019L),
+                replies.stream().map(sent -> ((Reply) sent.message()).id()).toList());
     }
 
     @Test
     void executionWaitsForABlockLogThatHasHung() {
-        Consortium consortium = busy(plan(34).tuned(tuning -> tuning.with(Stories.SETTINGS.withSizes(5_000, 0, 1 << 10))));
+        Consortium consortium =
+                busy(plan(34).tuned(tuning -> tuning.with(Stories.SETTINGS.withSizes(5_000, 0, 1 << 10))));
         SimNode member = consortium.voters().getLast();
         member.holdUp("storage", ofSeconds(6));
         consortium.runFor(ofSeconds(4));

@@ -1,10 +1,9 @@
 package meridian.testkit.simulation.search;
 
-import meridian.testkit.simulation.Host;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.ImpatientCallers;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Traffic;
@@ -59,24 +58,13 @@ public final class RandomRun {
     public static Counts run(long seed) {
         if (seed % OVERLOAD_EVERY == OVERLOAD_REMAINDER) {
             var overload = new Overload(seed);
-            explaining(seed, overload.consortium(), () -> {
+            Plot.FAULTS.explaining(seed, overload.consortium(), () -> {
                 overload.play();
                 return Counts.NONE;
             });
         }
         var run = new RandomRun(seed);
-        return explaining(seed, run.consortium, run::play);
-    }
-
-    private static Counts explaining(long seed, Consortium consortium, Supplier<Counts> plot) {
-        try {
-            return plot.get();
-        } catch (RuntimeException | Error e) {
-            throw new AssertionError(
-                    "seed " + seed + " failed at " + consortium.now().toMillis() + " ms: " + e.getMessage()
-                            + "\nRepeat it with: ./meridian simulate --seed " + seed + " --trace",
-                    e);
-        }
+        return Plot.FAULTS.explaining(seed, run.consortium, run::play);
     }
 
     private Counts play() {
