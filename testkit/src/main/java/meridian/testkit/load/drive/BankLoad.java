@@ -1,5 +1,7 @@
 package meridian.testkit.load.drive;
 
+import meridian.testkit.load.drive.Resends.Run;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -12,28 +14,20 @@ import meridian.testkit.load.traffic.TransferFields;
 
 /// One bank's part of a run. One thread calls [#offerDue], and answers come in on any.
 final class BankLoad {
-    private static final long RETRY_AFTER_NANOS = 100_000_000;
-
-    /// Retries are paced, so that they add at most this multiple of the bank's own rate to an overload.
-    private static final int RETRY_RATE_FACTOR = 2;
-
-    private static final double MIN_RETRIES_PER_NANO = 2000 / 1e9;
-
     private final int index;
     private final Traffic traffic;
     private final Door door;
     private final Pace pace;
     private final long startNanos;
-    private final Queue<Answers> retries = new ConcurrentLinkedQueue<>();
     private final TransferFields scratch = new TransferFields();
 
     // Confined to the offering thread.
     private int nextSequence;
     private int nextReadSequence;
     private double readsOwed;
-    private long nextRetryNanos;
 
     // Guarded by this.
+    private final Resends resends = new Resends();
     private final List<Answers> answers = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private long answered;
@@ -61,31 +55,29 @@ final class BankLoad {
     void offerDue() {
         long nowNanos = nowNanos();
         door.tend();
-        resendDue(nowNanos);
-        while (door.isFree()) {
-            int limit = Math.min(pace.maxPerRequest(), traffic.count(index) - nextSequence);
-            int count = 0;
-            while (count < limit && traffic.dueNanos(index, nextSequence + count) <= nowNanos) count++;
-            if (count == 0) break;
-            send(nextSequence, count, false);
-            nextSequence += count;
+        for (Run next; door.isFree() && (next = takeDue(nowNanos)) != null; ) {
+            var reply = new Reply(this, next.firstSequence(), next.count(), next.followsOpenAttempt());
+            door.send(traffic, next.firstSequence(), next.count(), reply);
         }
         if (pace.readsPerTransfer() > 0) readDue();
     }
 
-    private void resendDue(long nowNanos) {
-        double perNano =
-                Math.max(RETRY_RATE_FACTOR * (double) traffic.count(index) / pace.endNanos(), MIN_RETRIES_PER_NANO);
-        for (Answers open; nextRetryNanos <= nowNanos && door.isFree() && (open = retries.peek()) != null; ) {
-            if (nowNanos < open.answeredNanos() + RETRY_AFTER_NANOS) return;
-            retries.remove();
-            send(open.firstSequence(), open.count(), open.code() == Reply.PENDING);
-            nextRetryNanos = Math.max(nextRetryNanos, nowNanos - RETRY_AFTER_NANOS) + (long) (open.count() / perNano);
-        }
+    /// New transfers wait behind those that are sent again, unless refusals are final and the load must stay open.
+    private synchronized @Nullable Run takeDue(long nowNanos) {
+        int room = Math.min(pace.maxPerRequest(), resends.room(nowNanos));
+        Run next = resends.take(room);
+        if (next == null) next = takeNew(pace.retryRefused() ? room : pace.maxPerRequest(), nowNanos);
+        if (next != null) resends.sent(next.count());
+        else if (room > 0) resends.caughtUp();
+        return next;
     }
 
-    private void send(int firstSequence, int count, boolean followsOpenAttempt) {
-        door.send(traffic, firstSequence, count, new Reply(this, firstSequence, count, followsOpenAttempt));
+    private @Nullable Run takeNew(int room, long nowNanos) {
+        int limit = Math.min(room, traffic.count(index) - nextSequence);
+        int count = 0;
+        while (count < limit && traffic.dueNanos(index, nextSequence + count) <= nowNanos) count++;
+        nextSequence += count;
+        return count == 0 ? null : new Run(nextSequence - count, count, false);
     }
 
     private void readDue() {
@@ -121,9 +113,10 @@ final class BankLoad {
     synchronized void take(List<Answers> runs) {
         for (Answers run : runs) {
             if (run.code() == Reply.PENDING || (run.code() == Answers.REFUSED && pace.retryRefused())) {
-                retries.add(run);
+                resends.add(run);
                 retried += run.count();
             } else {
+                resends.ended(run);
                 answers.add(run);
                 answered += run.count();
                 highestHeight = Math.max(highestHeight, run.height());

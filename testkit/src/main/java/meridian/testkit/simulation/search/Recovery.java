@@ -93,6 +93,7 @@ final class Recovery {
                 consortium.nodes().stream().filter(this::isHonest).toList();
         consortium.nodes().stream().filter(node -> !isHonest(node)).forEach(Host::kill);
         honest.forEach(this::heal);
+        consortium.banks().forEach(bank -> bank.gateways().forEach(Recovery::revive));
         stage.upkeep.reinstateAll();
         var deadline = consortium.within(CATCH_UP);
         honest.forEach(deadline::awaitCaughtUp);
