@@ -119,7 +119,7 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanize }} s from the members' median"
           runbook: docs/monitoring.md#meridianclockskew
       - alert: MeridianGatewayCannotWrite
-        expr: meridian_gateway_can_pay == 0 or on (instance, bank) meridian_gateway_state{state="superseded"} == 1
+        expr: meridian_gateway_can_pay == 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -58,7 +58,7 @@ final class Callers {
             submission.future().complete(submission);
         } else if (waiting.add(submission)) {
             operations += submission.size();
-            sweepBy(submission.deadlineNanos());
+            sweepBy(submission.expiryNanos());
         }
     }
 
@@ -87,8 +87,8 @@ final class Callers {
         sweepPlanned = false;
         long now = loop.nanoTime();
         for (var submission : waiting()) {
-            if (submission.deadlineNanos() - now <= 0) leavePending(submission, whyUnanswered.get());
-            else sweepBy(submission.deadlineNanos());
+            if (submission.expiryNanos() - now <= 0) leavePending(submission, whyUnanswered.get());
+            else sweepBy(submission.expiryNanos());
         }
     }
 }

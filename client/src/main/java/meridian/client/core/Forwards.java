@@ -1,6 +1,5 @@
 package meridian.client.core;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -109,6 +108,7 @@ final class Forwards {
             long number = nextNumber++;
             sent.put(number, next);
             onTheLine.add(next);
+            next.forwarded();
             var operations = new Bytes(next.operations());
             long leftNanos = leftUntil(next.deadlineNanos());
             line.send(Errand.encode(new Errand.Submit(number, leftNanos, next.turn(), next.answered(), operations)));
@@ -128,18 +128,12 @@ final class Forwards {
         callers.update(submission);
     }
 
-    /// The writer has told an outcome once it is sent, so one that comes too late for its caller is untold here.
-    private void tell(Submission submission, int position, Answer first, int offset) {
-        if (!first.status().isCertified()) {
+    private static void tell(Submission submission, int position, Answer first, int offset) {
+        if (first.status().isCertified()) {
+            int index = first.index() + offset;
+            submission.certify(position, first.status(), first.reason(), first.height(), index, first.replayed());
+        } else {
             submission.answer(position, first.status(), first.reason());
-            return;
-        }
-        int index = first.index() + offset;
-        if (!submission.isAnswered(position)) {
-            boolean replayed = first.replayed() && !callers.untold().take(first.height(), index);
-            submission.certify(position, first.status(), first.reason(), first.height(), index, replayed);
-        } else if (!first.replayed()) {
-            callers.untold().add(first.height(), index, BitSet.valueOf(new long[] {1}));
         }
     }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /// One call's operations and their answers so far. It belongs to the loop until its future completes, and never
 /// changes after that.
 final class Submission implements Answers {
+    /// Ample for the way to the writer and back.
+    private static final long FORWARDING_NANOS = 250_000_000;
+
     private final CompletableFuture<Answers> future = new CompletableFuture<>();
     private final long calledNanos;
     private final long deadlineNanos;
@@ -29,6 +32,7 @@ final class Submission implements Answers {
     private final @Nullable Turn turn;
     private int unanswered;
     private boolean hasOpenAnswer;
+    private boolean isForwarded;
 
     private Submission(byte[] operations, int count, @Nullable Turn turn, long calledNanos, long deadlineNanos) {
         this.turn = turn;
@@ -80,6 +84,16 @@ final class Submission implements Answers {
 
     long deadlineNanos() {
         return deadlineNanos;
+    }
+
+    /// When it is answered `pending` here. The writer ends one that was forwarded, so that an outcome which it calls
+    /// new finds the caller still waiting.
+    long expiryNanos() {
+        return isForwarded ? deadlineNanos + FORWARDING_NANOS : deadlineNanos;
+    }
+
+    void forwarded() {
+        isForwarded = true;
     }
 
     @Nullable

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.protocol.operation.Operation;
@@ -22,14 +23,17 @@ final class BankRecord {
     /// One call for one operation.
     static final class Attempt {
         final String gateway;
-        final boolean atWokenGateway;
+
+        /// Whether the id was paid by then, and the gateway took the call as it woke. That is known once it answers.
+        final BooleanSupplier mustLook;
+
         final Operation operation;
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
-        Attempt(String gateway, boolean atWokenGateway, Operation operation) {
+        Attempt(String gateway, BooleanSupplier mustLook, Operation operation) {
             this.gateway = gateway;
-            this.atWokenGateway = atWokenGateway;
+            this.mustLook = mustLook;
             this.operation = operation;
         }
     }
@@ -39,8 +43,8 @@ final class BankRecord {
     private final Set<UUID> givenUp = new HashSet<>();
     private final Set<UUID> toldFirst = new HashSet<>();
 
-    Attempt attempted(String gateway, boolean atWokenGateway, Operation operation) {
-        var attempt = new Attempt(gateway, atWokenGateway, operation);
+    Attempt attempted(String gateway, BooleanSupplier atWaking, Operation operation) {
+        var attempt = new Attempt(gateway, placed.containsKey(operation.id()) ? atWaking : () -> false, operation);
         attemptsAt(operation.id()).add(attempt);
         return attempt;
     }
@@ -119,7 +123,7 @@ final class BankRecord {
                 placement == null || all.stream().anyMatch(other -> !other.ruledOut),
                 () -> attempt.gateway + " refused what is on the ledger as " + placement);
         REFUSED_NEVER_APPLIES.require(
-                placement == null || !attempt.atWokenGateway,
+                !attempt.mustLook.getAsBoolean(),
                 () -> attempt.gateway + " woke and, without a look, refused " + placement);
     }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Feed;
@@ -48,9 +49,9 @@ public final class Banks {
 
     /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
     ///
-    /// @param hasJustWoken the gateway was paused until a moment ago
-    public Consumer<Answer> submitted(int bank, String gateway, boolean hasJustWoken, Operation operation) {
-        var attempt = recordOf(bank).attempted(gateway, hasJustWoken, operation);
+    /// @param atWaking says at the answer whether the gateway took the call just after a long pause
+    public Consumer<Answer> submitted(int bank, String gateway, BooleanSupplier atWaking, Operation operation) {
+        var attempt = recordOf(bank).attempted(gateway, atWaking, operation);
         return answer -> {
             if (!isPromised(bank)) return;
             recordOf(bank).answered(attempt, answer, checker.certifiedHeight());

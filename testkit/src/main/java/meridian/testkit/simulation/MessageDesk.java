@@ -50,7 +50,7 @@ record MessageDesk(World world, int bank) {
         for (Instruction instruction : instructions) {
             var _ = world.checker()
                     .banks()
-                    .submitted(bank, gateway.name() + " by message", false, allowedFor(instruction));
+                    .submitted(bank, gateway.name() + " by message", () -> false, allowedFor(instruction));
         }
         gateway.process().run(() -> {
             var _ = new Settler(gateway.core(), KEYS, world.scheduler()::nowNanos, Runnable::run)

@@ -251,8 +251,12 @@ public final class SimGateway extends Host {
     }
 
     private Consumer<Answer> arrived(Operation operation) {
-        boolean hasJustWoken = wokenNanos >= 0 && world.scheduler().nowNanos() - wokenNanos < JUST_WOKEN.toNanos();
-        return world.checker().banks().submitted(bank, name(), hasJustWoken, operation);
+        long now = world.scheduler().nowNanos();
+        boolean waits = isPaused();
+        boolean hasJustWoken = wokenNanos >= 0 && now - wokenNanos < JUST_WOKEN.toNanos();
+        return world.checker()
+                .banks()
+                .submitted(bank, name(), () -> waits ? wokenNanos >= now : hasJustWoken, operation);
     }
 
     private GatewayListener listenerFor(SimProcess life) {

@@ -234,6 +234,15 @@ class FailoverTest {
         assertEquals(GatewayState.SPARE, spare.core().status().state());
     }
 
+    @Test
+    void anOutcomeThatComesJustAsACallAtTheSpareTimesOutIsStillCalledNew() {
+        for (int millis = 10; millis < 130; millis += 5) {
+            Operation transfer = transfer(1);
+            Answer first = await(spare.submit(transfer, null, ofMillis(millis)));
+            assertFalse((first.isApplied() ? first : send(writer, transfer)).replayed(), millis + " ms");
+        }
+    }
+
     private Runnable fail(SimGateway gateway, Failure failure) {
         switch (failure) {
             case KILLED -> gateway.kill();

@@ -1,16 +1,14 @@
 package meridian.testkit.load.drive;
 
-import meridian.testkit.load.drive.Resends.Run;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import meridian.testkit.load.drive.Resends.Run;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Reading;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
 import meridian.testkit.load.traffic.TransferFields;
+import org.jspecify.annotations.Nullable;
 
 /// One bank's part of a run. One thread calls [#offerDue], and answers come in on any.
 final class BankLoad {

@@ -9,9 +9,13 @@ import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.testkit.load.traffic.Traffic;
+import org.jspecify.annotations.Nullable;
 
-/// A bank's gateways, through their HTTP API. It stays with one, and turns to the next when that one fails or has
-/// served nothing for a moment. What is unanswered is then sent there too, and the first outcome counts.
+/// A bank's gateways, through their HTTP API. It stays with one until that fails, and then sends what is unanswered to
+/// the next too. The first outcome counts.
+///
+/// A silent gateway may be frozen, or the ledger may be slow, and sending everything twice would then slow it further.
+/// So one call scouts at the next gateway, and the rest follow only if that is served first.
 final class HttpDoor implements Door {
     /// Twice the usual wait across sites.
     private static final long SILENCE_NANOS = 100_000_000;
@@ -38,6 +42,7 @@ final class HttpDoor implements Door {
     private int current;
     private long servedNanos;
     private boolean hasMoved;
+    private @Nullable Call scout;
 
     HttpDoor(List<HttpGateway> gateways) {
         this.gateways = gateways;
@@ -73,32 +78,31 @@ final class HttpDoor implements Door {
         List<Call> moving;
         int position;
         synchronized (this) {
-            long now = System.nanoTime();
-            int next = (current + 1) % gateways.size();
-            // The gateway that takes over is silent until its opening is certified, and is not left for one that was.
-            boolean isSilent = now - servedNanos >= SILENCE_NANOS && !open.isEmpty() && !awaitsAnswerFrom(next);
-            if (isSilent) current = next;
-            else if (!hasMoved) return;
-            hasMoved = false;
-            servedNanos = now;
-            position = current;
-            moving = untriedAt(position);
+            if (hasMoved) {
+                hasMoved = false;
+                position = current;
+                moving = open.stream()
+                        .filter(call -> !call.underWay.get(current))
+                        .toList();
+            } else if (scout == null && !open.isEmpty() && System.nanoTime() - servedNanos >= SILENCE_NANOS) {
+                int next = (current + 1) % gateways.size();
+                position = next;
+                scout = open.stream()
+                        .filter(call -> !call.underWay.get(next))
+                        .findFirst()
+                        .orElse(null);
+                if (scout == null) return;
+                moving = List.of(scout);
+            } else {
+                return;
+            }
+            for (Call call : moving) begin(call, position);
         }
         postTogether(position, moving);
     }
 
     private synchronized HttpGateway current() {
         return gateways.get(current);
-    }
-
-    private boolean awaitsAnswerFrom(int position) {
-        return open.stream().anyMatch(call -> call.underWay.get(position));
-    }
-
-    private List<Call> untriedAt(int position) {
-        var calls = open.stream().filter(call -> !call.tried.get(position)).toList();
-        calls.forEach(call -> begin(call, position));
-        return calls;
     }
 
     private static void begin(Call call, int position) {
@@ -140,22 +144,34 @@ final class HttpDoor implements Door {
             call.underWay.clear(position);
             boolean isRefused = !answers.isEmpty() && answers.stream().allMatch(a -> a.status() == Status.REFUSED);
             if (isRefused) call.unrefused--;
-            if (!open.contains(call)) return;
-            if (isServed) {
-                hasMoved |= position != current;
-                current = position;
+            if (position == current && isServed) {
                 servedNanos = System.nanoTime();
-            } else if (gateways.size() > 1) {
-                if (position == current) current = (current + 1) % gateways.size();
-                hasMoved |= !call.tried.get(current);
-                if (!call.underWay.isEmpty() || !call.tried.get(current)) return;
+                scout = null;
+            } else if (call.equals(scout) && position != current) {
+                if (isServed) moveTo(position);
+                else restScout();
+            } else if (position == current && gateways.size() > 1 && open.contains(call)) {
+                moveTo((current + 1) % gateways.size());
             }
+            boolean mayBeServedElsewhere = !call.underWay.isEmpty() || !call.tried.get(current);
+            if (!open.contains(call) || (!isServed && mayBeServedElsewhere)) return;
             open.remove(call);
             if (call.unrefused > (isRefused ? 0 : 1))
                 answers = answers.stream().map(Answer::besideOpenAttempt).toList();
         }
         for (Answer answer : answers) call.reply.add(answer.status(), answer.reason(), answer.height(), answer.index());
         call.reply.close();
+    }
+
+    private void moveTo(int position) {
+        current = position;
+        hasMoved = true;
+        restScout();
+    }
+
+    private void restScout() {
+        scout = null;
+        servedNanos = System.nanoTime();
     }
 
     /// The other gateway shares an overload, and may not share any other trouble.

@@ -44,7 +44,12 @@ final class Duels {
         switch (dice.nextInt(8)) {
             case 0 -> briefly(gateway::kill, gateway::start);
             case 1 -> briefly(gateway::cutPower, gateway::start);
-            case 2, 3 -> briefly(gateway::pause, gateway::resume);
+            case 2 -> briefly(gateway::pause, gateway::resume);
+            case 3 -> {
+                // For so long that its last certificate is too old for writes.
+                gateway.pause();
+                stage.after(dice.millis(2000, 4000), gateway::resume);
+            }
             case 4 -> briefly(consortium.network().isolate(one));
             case 5 -> briefly(consortium.network().cutOneWay(one, members));
             case 6 -> briefly(consortium.network().cutOneWay(members, one));
