@@ -24,10 +24,10 @@ import meridian.protocol.roster.Node;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
-import meridian.replica.consensus.OrderingSettings;
 import meridian.replica.follower.Follower;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
+import meridian.replica.seat.OrderingSettings;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
 import meridian.server.metrics.Metrics;
@@ -112,8 +112,8 @@ public final class NodeProcess implements AutoCloseable {
                         + settings.http().listen());
     }
 
-    /// Whether nobody waits for this node: the newest committee that it knows of has no seat for it, and it answers no
-    /// reads yet.
+    /// Whether nobody waits for this node: the newest committee that it knows of has no seat for it, and it answers
+    /// no reads yet.
     boolean isSpare() {
         Replica replica = requireNonNull(this.replica);
         Follower follower = replica.follower();
@@ -130,8 +130,8 @@ public final class NodeProcess implements AutoCloseable {
                 && requireNonNull(monitor).hearsAQuorum();
     }
 
-    /// Whether it has no state yet, the ledger runs without it, and banks wait for this host's gateways. That takes a
-    /// fresh certificate, so no liar's word can hold it up.
+    /// Whether it has no state yet, the ledger runs without it, and banks wait for this host's gateways. That takes
+    /// a fresh certificate, so no liar's word can hold it up.
     boolean isInTheGatewaysWay() {
         Replica replica = this.replica;
         return replica != null
@@ -147,7 +147,7 @@ public final class NodeProcess implements AutoCloseable {
                 settings.name(),
                 identity,
                 this::openingBalances,
-                OrderingSettings.DEFAULT.forColdStart(),
+                OrderingSettings.DEFAULT,
                 settings.follower());
     }
 

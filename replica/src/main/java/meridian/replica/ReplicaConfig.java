@@ -5,9 +5,9 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.witness.WitnessSettings;
-import meridian.replica.consensus.OrderingSettings;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.seat.OrderingSettings;
 import org.jspecify.annotations.Nullable;
 
 /// Who a replica is, and how it is paced.

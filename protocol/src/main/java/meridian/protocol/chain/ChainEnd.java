@@ -78,6 +78,12 @@ public record ChainEnd(long epoch, long view, long height, Hash block, Peaks anc
         return child(timeMillis, batches, acts, proposer, null);
     }
 
+    /// The next block of a view that has begun, with the contents of `like` and the same successor.
+    public BlockHeader childLike(BlockHeader like) {
+        return child(
+                like.timeMillis(), like.batches(), like.acts(), like.descent().successor(), null);
+    }
+
     /// The next block. Only the first of a view takes the `opening`.
     public Block childBlock(
             long timeMillis, List<Batch> batches, List<Bytes> acts, int successor, @Nullable Nullification opening) {

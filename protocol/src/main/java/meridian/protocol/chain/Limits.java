@@ -12,6 +12,11 @@ public final class Limits {
     public static final int BLOCK_ACTS = 8;
     public static final int ACT_BYTES = 64 << 10;
 
+    /// The most that a member votes for while it has no certificate.
+    public static final int UNCERTIFIED_BYTES = 32 << 20;
+    /// How far a block's time may be ahead of a voter's clock.
+    public static final long CLOCK_LEAD_MILLIS = 1000;
+
     /// What a gateway may have sent without an outcome. A member keeps twice as much for each bank, since it may be
     /// behind the quorum, and drops the rest.
     public static final int WINDOW_BATCHES = 4096;

@@ -43,7 +43,8 @@ public sealed interface ConsensusMessage extends Message {
             .with(13, OfferAct.class, in -> new OfferAct(BlockHeader.readAct(in)))
             .with(14, RestartQuery.class, in -> new RestartQuery(in.i64()))
             .with(15, RestartAnswer.class, in -> new RestartAnswer(in.i64(), in.u64(), in.list(8, Signed::readAny)))
-            .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)));
+            .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)))
+            .with(17, Beat.class, _ -> new Beat());
 
     @Override
     default Lane lane() {
@@ -164,32 +165,78 @@ public sealed interface ConsensusMessage extends Message {
 
     /// Unsigned hints, sent many times a second. None of them can affect safety.
     ///
-    /// @param suspects whether the sender wants the leader of `view` replaced
+    /// @param doubt why the sender wants `view` ended
+    /// @param skips a bit for each seat that the sender would give no turn, its own included
+    /// @param windowBytes how much the sender keeps in flight when it leads
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
     record Heartbeat(
             long epoch,
             long view,
-            boolean suspects,
+            Doubt doubt,
+            long skips,
+            int windowBytes,
             long certifiedHeight,
             long sentNanos,
             long echoNanos,
             long wallMillis)
             implements ConsensusMessage {
+        /// From a node that says nothing of turns.
+        public Heartbeat(
+                long epoch,
+                long view,
+                boolean suspects,
+                long certifiedHeight,
+                long sentNanos,
+                long echoNanos,
+                long wallMillis) {
+            this(
+                    epoch,
+                    view,
+                    suspects ? Doubt.STALLED : Doubt.NONE,
+                    0,
+                    0,
+                    certifiedHeight,
+                    sentNanos,
+                    echoNanos,
+                    wallMillis);
+        }
+
+        public boolean suspects() {
+            return doubt != Doubt.NONE;
+        }
+
         static Heartbeat read(Reader in) {
-            return new Heartbeat(in.u64(), in.u64(), in.bool(), in.u64(), in.i64(), in.i64(), in.i64());
+            return new Heartbeat(
+                    in.u64(),
+                    in.u64(),
+                    in.oneOf(Doubt.values()),
+                    in.u64(),
+                    in.u32(),
+                    in.u64(),
+                    in.i64(),
+                    in.i64(),
+                    in.i64());
         }
 
         @Override
         public void write(Writer out) {
             out.u64(epoch)
                     .u64(view)
-                    .bool(suspects)
+                    .u8(doubt.ordinal())
+                    .u64(skips)
+                    .u32(windowBytes)
                     .u64(certifiedHeight)
                     .i64(sentNanos)
                     .i64(echoNanos)
                     .i64(wallMillis);
         }
+    }
+
+    /// Fills a gap between a busy leader's proposals, so that a short silence already means trouble.
+    record Beat() implements ConsensusMessage {
+        @Override
+        public void write(Writer out) {}
     }
 
     /// A hint for the leader.
@@ -202,7 +249,8 @@ public sealed interface ConsensusMessage extends Message {
         }
     }
 
-    /// Asks for a block that is not certified yet. The answer is a [FoundBlock] for it and for some of its ancestors.
+    /// Asks for a block that is not certified yet. The answer is a [FoundBlock] for it and for some of its
+    /// ancestors.
     record WantBlock(Hash block) implements ConsensusMessage {
         @Override
         public void write(Writer out) {

@@ -109,8 +109,8 @@ final class Examiner {
         slot.waiting.addAll(deferred);
     }
 
-    /// A host that lags has no result yet, and no time to check and pass on all that it hears. If f+1 members have sent
-    /// it the same COMMIT themselves, one of them is honest. Otherwise it takes a quorum's signatures.
+    /// A host that lags has no result yet, and no time to check and pass on all that it hears. If f+1 members have
+    /// sent it the same COMMIT themselves, one of them is honest. Otherwise it takes a quorum's signatures.
     private void inferResult(Slot slot, Committee committee) {
         slot.result = vouchedFor(slot, committee);
         if (slot.result != null) return;
@@ -163,7 +163,7 @@ final class Examiner {
     /// strays that could undo a decision do not need it.
     private boolean examine(Signed<?> stray, Slot slot, Committee committee, long nowNanos) {
         Dossier dossier = dossiers.of(committee, nowNanos).get(stray.seat());
-        boolean decisive = Frontier.isDecisive(stray, slot, committee);
+        boolean decisive = Frontier.isDecisive(stray, slot);
         boolean near = decisive || frontier.isNear(stray.statement(), committee);
         boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.isLowestLock(nullify);
         TokenBucket allowance = near ? dossier.near : dossier.far;
@@ -206,7 +206,8 @@ final class Examiner {
         };
     }
 
-    /// A genuine COMMIT contradicts the result held here. That result may be the false one, so others get to see it.
+    /// A genuine COMMIT contradicts the result held here. That result may be the false one, so others get to see
+    /// it.
     private void confront(Slot slot, long nowNanos) {
         for (Signed<?> commit : slot.commits()) {
             if (slot.agrees(commit.statement())) hasten(commit, nowNanos);

@@ -47,11 +47,9 @@ final class Frontier {
     }
 
     /// Whether the statement stands where its signer's part in deciding the slot's result would.
-    static boolean isDecisive(Signed<?> signed, Slot slot, Committee committee) {
+    static boolean isDecisive(Signed<?> signed, Slot slot) {
         if (slot.result == null) return false;
         if (!(signed.statement() instanceof Vote vote)) return true;
-        return slot.view != Slot.UNKNOWN_VIEW
-                && vote.view() == slot.view
-                && (vote.kind() != Vote.Kind.PROPOSE || committee.leaderSeat(vote.view()) == signed.seat());
+        return slot.view != Slot.UNKNOWN_VIEW && vote.view() == slot.view;
     }
 }

@@ -109,7 +109,7 @@ final class Intake {
     private boolean mustBeKept(Signed<?> signed, @Nullable Slot slot) {
         Committee committee = charges.epochs().committeeOf(signed.statement().epoch());
         if (committee == null || charges.covers(signed)) return false;
-        boolean decisive = slot != null && Frontier.isDecisive(signed, slot, committee);
+        boolean decisive = slot != null && Frontier.isDecisive(signed, slot);
         if (!decisive && !frontier.isNear(signed.statement(), committee)) return false;
         if (slot == null) return charges.isGenuine(signed);
         boolean redundant =

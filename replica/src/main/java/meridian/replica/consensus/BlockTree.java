@@ -1,9 +1,12 @@
 package meridian.replica.consensus;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -15,71 +18,75 @@ import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
 
 /// The epoch's blocks that are not yet executed, and the last few that are, for members that ask. It puts blocks
-/// together from headers and pooled batches, and notes what is missing.
-final class BlockTree {
+/// together from headers and pooled batches.
+public final class BlockTree {
     /// A node that is further behind than this leaves the blocks to its catch-up.
     static final int MAX_DEPTH = 512;
 
     private static final int FEW_BLOCKS = 8;
-    private static final long FAR_MILLIS = 2000;
     private static final int KEPT_BELOW_CERTIFIED = 48;
-
-    /// Batches are sought for this many blocks past the first that lacks one.
+    /// Batches are sought for this many blocks from the first that lacks one.
     private static final int SOUGHT_BLOCKS = 24;
 
     private final BatchPool pool;
-    private final Fetcher fetcher;
+    private final long farBehindMillis;
     private final Map<Hash, Link> links = new LinkedHashMap<>();
+
+    /// The batches that blocks were found to lack.
+    private final Map<Hash, Link> awaited = new HashMap<>();
+
     private Executed root;
     private long certifiedHeight;
     private long certifiedMillis;
 
-    BlockTree(BatchPool pool, Fetcher fetcher, Executed root, long certifiedHeight) {
+    /// The root is certified.
+    public BlockTree(BatchPool pool, Executed root, long farBehindMillis) {
         this.pool = pool;
-        this.fetcher = fetcher;
         this.root = root;
-        this.certifiedHeight = certifiedHeight;
+        this.certifiedHeight = root.height();
+        this.farBehindMillis = farBehindMillis;
     }
 
-    Executed root() {
+    public Executed root() {
         return root;
     }
 
     /// The highest height that is known to be certified, which may be above what this node has.
-    long certifiedHeight() {
+    public long certifiedHeight() {
         return certifiedHeight;
     }
 
-    /// Under overload blocks are few and large, so time counts too.
-    boolean isFarBehind() {
+    /// Under overload blocks are few and large, so ledger time counts too.
+    public boolean isFarBehind() {
         long blocks = certifiedHeight - root.height();
-        return blocks > MAX_DEPTH / 2 || (blocks > FEW_BLOCKS && certifiedMillis - root.timeMillis() > FAR_MILLIS);
+        return blocks > MAX_DEPTH / 2 || (blocks > FEW_BLOCKS && certifiedMillis - root.timeMillis() > farBehindMillis);
     }
 
-    @Nullable
-    Link get(Hash hash) {
+    public @Nullable Link get(Hash hash) {
         return links.get(hash);
     }
 
-    Link add(Hash hash, BlockHeader header) {
-        fetcher.found(hash);
-        return links.computeIfAbsent(hash, _ -> new Link(hash, header));
+    @Nullable
+    BlockHeader header(Hash hash) {
+        Link link = links.get(hash);
+        return link == null ? null : link.header;
+    }
+
+    Link add(BlockHeader header) {
+        return links.computeIfAbsent(header.hash(), _ -> new Link(header));
     }
 
     Link add(Block block) {
-        Link link = add(block.hash(), block.header());
+        Link link = add(block.header());
         link.block = block;
         return link;
     }
 
-    /// Gives a batch with a valid signature to the blocks that were found to lack it.
-    void supply(Batch batch) {
-        Hash wantedBy = fetcher.blockWanting(batch.hash());
-        Link link = wantedBy == null ? null : links.get(wantedBy);
-        if (link == null || link.block != null) return;
-        fetcher.found(batch.hash());
-        if (link.fetchedBytes > Limits.BLOCK_BYTES) return;
-        if (link.fetched.put(batch.hash(), batch) == null) link.fetchedBytes += batch.sizeBytes();
+    /// Gives a batch with a valid signature to the block that lacks it, even if the pool has no use for it.
+    public void supply(Batch batch) {
+        Link link = awaited.remove(batch.hash());
+        if (link == null || link.isWhole() || link.suppliedBytes > Limits.BLOCK_BYTES) return;
+        if (link.supplied.put(batch.hash(), batch) == null) link.suppliedBytes += batch.sizeBytes();
     }
 
     void executed(Executed next) {
@@ -95,81 +102,82 @@ final class BlockTree {
         certifiedHeight = Math.max(certifiedHeight, commit.height());
         certifiedMillis = Math.max(certifiedMillis, commit.timeMillis());
         long floor = Math.max(Math.min(certifiedHeight, root.height()), certifiedHeight - MAX_DEPTH);
-        links.values().removeIf(link -> link.height() <= floor - KEPT_BELOW_CERTIFIED);
+        drop(link -> link.height() <= floor - KEPT_BELOW_CERTIFIED);
     }
 
-    /// Drops what a replaced leader sent and nobody here backed. Anything that turns out to matter is fetched again.
+    /// Drops what a replaced leader sent and nobody here backed. Anything that turns out to matter is fetched
+    /// again.
     void dropUnbackedBefore(long view) {
-        links.values().removeIf(link -> !link.kept && link.header.view() < view - 1);
+        drop(link -> !link.kept && link.header.view() < view - 1);
     }
 
-    @Nullable
-    BlockHeader header(Hash hash) {
-        Link link = links.get(hash);
-        return link == null ? null : link.header;
+    private void drop(Predicate<Link> unwanted) {
+        links.values().removeIf(unwanted);
+        awaited.values().removeIf(unwanted.or(link -> link.isWhole() || link.height() <= root.height()));
     }
 
     /// A view's first block is admitted only on top of what its opening names, so a quorum vouches for its parent.
-    static boolean beginsView(BlockHeader header) {
+    public static boolean beginsView(BlockHeader header) {
         return header.version() > 1 && header.descent().beginsView();
     }
 
-    /// The way to a block that a quorum backed, or that this node has. Whatever it lacks is asked for.
-    Path pathTo(Hash target, long height) {
-        return pathTo(target, height, true);
+    /// The way to a block, by what has been put together so far.
+    public Path pathTo(Hash target, long height) {
+        return walk(target, height, false, Link::isWhole);
     }
 
-    /// The way to a block that only its proposer has signed.
-    Path pathToProposed(Link target) {
-        return pathTo(target.hash, target.height(), false);
+    /// Puts together what it can of the way to a block.
+    ///
+    /// @param vouched whether a quorum has voted for the block
+    Path assemble(Hash target, long height, boolean vouched) {
+        return walk(target, height, vouched, this::assemble);
     }
 
-    private Path pathTo(Hash target, long height, boolean vouched) {
-        List<Link> headers = headersTo(target, height, vouched);
-        if (headers == null) return new Path(root, List.of(), false);
-        var whole = new ArrayList<Link>(headers.size());
-        long timeMillis = root.timeMillis();
-        long bytes = 0;
-        int pastGap = 0;
-        for (Link link : headers) {
-            if (link.header.timeMillis() < timeMillis || bytes > 2L * Voter.MAX_UNCERTIFIED_BYTES) break;
-            if (assemble(link) && pastGap == 0) whole.add(link);
-            else if (isForgottenByOthers(link) || ++pastGap > SOUGHT_BLOCKS) break;
-            timeMillis = link.header.timeMillis();
-            bytes += link.block == null ? Limits.BLOCK_BYTES : link.sizeBytes();
-        }
-        return new Path(root, whole, whole.size() == headers.size());
-    }
-
-    private @Nullable List<Link> headersTo(Hash target, long targetHeight, boolean targetVouched) {
-        if (targetHeight < root.height() || isFarBehind()) return null;
+    private Path walk(Hash target, long targetHeight, boolean targetVouched, Predicate<Link> isWhole) {
+        if (targetHeight < root.height() || isFarBehind()) return Path.unknown(root, null);
         var headers = new ArrayList<Link>();
         Hash hash = target;
         boolean vouched = targetVouched;
         for (long height = targetHeight; height > root.height(); height--) {
             Link link = links.get(hash);
-            if (link == null) fetcher.wantBlock(hash, height, vouched, Lender.ANCESTORS);
-            if (link == null || link.height() != height) return null;
+            if (link == null) return Path.unknown(root, new Path.Gap(hash, height, vouched));
+            if (link.height() != height) return Path.unknown(root, null);
             headers.add(link);
             vouched |= beginsView(link.header);
             hash = link.header.parent();
         }
-        return hash.equals(root.block()) ? headers.reversed() : null;
+        return hash.equals(root.block()) ? climb(headers.reversed(), isWhole) : Path.unknown(root, null);
     }
 
-    /// Such a block comes from catch-up, and asking members for its batches would only waste everyone's time.
-    private boolean isForgottenByOthers(Link link) {
-        return link.height() <= certifiedHeight - KEPT_BELOW_CERTIFIED;
+    private Path climb(List<Link> headers, Predicate<Link> isWhole) {
+        var whole = new ArrayList<Link>(headers.size());
+        var lacking = new ArrayList<Link>(0);
+        long timeMillis = root.timeMillis();
+        long bytes = 0;
+        for (Link link : headers) {
+            if (link.header.timeMillis() < timeMillis || bytes > 2L * Limits.UNCERTIFIED_BYTES) break;
+            if (!isWhole.test(link)) {
+                // Such a block comes from catch-up, since the members have forgotten it.
+                if (link.height() <= certifiedHeight - KEPT_BELOW_CERTIFIED || lacking.size() == SOUGHT_BLOCKS) break;
+                lacking.add(link);
+            } else if (lacking.isEmpty()) {
+                whole.add(link);
+            }
+            timeMillis = link.header.timeMillis();
+            bytes += link.isWhole() ? link.sizeBytes() : Limits.BLOCK_BYTES;
+        }
+        return new Path(root, whole, whole.size() == headers.size(), lacking, null);
     }
 
     /// Goes on from where it last stopped, because it runs for each batch that arrives.
     private boolean assemble(Link link) {
-        if (link.block != null) return true;
+        if (link.isWhole()) return true;
         List<Hash> hashes = link.header.batches();
         while (link.gathered.size() < hashes.size() && link.gatheredBytes <= Limits.BLOCK_BYTES) {
-            Batch batch = find(link, hashes.get(link.gathered.size()));
+            Hash next = hashes.get(link.gathered.size());
+            Batch batch = find(link, next);
             if (batch == null) {
-                seek(link, hashes.subList(link.gathered.size(), hashes.size()));
+                if (!awaited.containsKey(next)) missing(link).forEach(hash -> awaited.putIfAbsent(hash, link));
                 return false;
             }
             link.gathered.add(batch);
@@ -178,42 +186,46 @@ final class BlockTree {
         if (link.gatheredBytes > Limits.BLOCK_BYTES) return false;
         link.block = new Block(link.header, link.gathered);
         link.gathered.clear();
-        link.fetched.clear();
+        link.supplied.clear();
         return true;
     }
 
-    private void seek(Link link, List<Hash> hashes) {
-        if (isForgottenByOthers(link) || !fetcher.awaitBatches(link)) return;
-        for (Hash hash : hashes) {
-            if (find(link, hash) == null) fetcher.wantBatch(link.hash, hash);
-        }
+    /// The batches that the block lacks here.
+    public List<Hash> missing(Link link) {
+        if (link.isWhole() || link.gatheredBytes > Limits.BLOCK_BYTES) return List.of();
+        return link.header.batches().stream()
+                .skip(link.gathered.size())
+                .filter(hash -> find(link, hash) == null)
+                .toList();
+    }
+
+    /// The block's batches that are here.
+    public List<Batch> held(Link link) {
+        if (link.block != null) return link.block.batches();
+        return link.header.batches().stream()
+                .flatMap(hash -> Stream.ofNullable(find(link, hash)))
+                .toList();
     }
 
     private @Nullable Batch find(Link link, Hash hash) {
         Pooled pooled = pool.get(hash);
-        return pooled != null ? pooled.batch() : link.fetched.get(hash);
+        return pooled != null ? pooled.batch() : link.supplied.get(hash);
     }
 
-    /// The batches of this block and its ancestors that have no certificate yet.
-    InFlight inFlight(Hash tip) {
-        var inFlight = new InFlight(root.heads().byBank().size());
-        for (Link link : uncertified(tip)) {
-            if (link.block != null) link.block.batches().forEach(inFlight::add);
-        }
-        return inFlight;
-    }
-
-    /// The size of [#inFlight], without a look at each batch.
-    long uncertifiedBytes(Hash tip) {
-        return uncertified(tip).stream().mapToLong(Link::sizeBytes).sum();
-    }
-
-    private List<Link> uncertified(Hash tip) {
-        var found = new ArrayList<Link>();
-        for (Link link = links.get(tip); link != null && link.height() > certifiedHeight; ) {
-            found.add(link);
-            link = links.get(link.header.parent());
+    /// Those of this block and its ancestors that are whole and have no certificate yet.
+    public List<Block> uncertified(Hash tip) {
+        var found = new ArrayList<Block>();
+        for (Link link = links.get(tip);
+                link != null && link.height() > certifiedHeight;
+                link = links.get(link.header.parent())) {
+            if (link.block != null) found.add(link.block);
         }
         return found;
+    }
+
+    public long uncertifiedBytes(Hash tip) {
+        return uncertified(tip).stream()
+                .mapToLong(block -> block.sizeBytes() + block.header().actBytes())
+                .sum();
     }
 }

@@ -1,29 +1,24 @@
 package meridian.replica.consensus;
 
-import java.util.function.Consumer;
-import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
 import meridian.replica.signing.Decision;
 import meridian.replica.signing.SigningGuard;
 
-/// Hands finalized blocks to execution, in order and each once, after the journal has them.
+/// Hands final blocks to execution, in order and each once, while the journal records the decision.
 final class Finalizer {
-    private final Shared shared;
+    private final Surroundings around;
     private final BlockTree tree;
     private final SigningGuard guard;
-    private final Consumer<Block> execute;
-    private final Runnable decisionDurable;
+
     private Hash target;
     private long height;
     private Hash delivered;
     private long deliveredHeight;
 
-    Finalizer(Shared shared, Consumer<Block> execute, Runnable decisionDurable) {
-        this.decisionDurable = decisionDurable;
-        this.shared = shared;
-        this.tree = shared.tree();
-        this.guard = shared.guard();
-        this.execute = execute;
+    Finalizer(BlockTree tree, SigningGuard guard, Surroundings around) {
+        this.tree = tree;
+        this.guard = guard;
+        this.around = around;
         target = delivered = tree.root().block();
         height = deliveredHeight = tree.root().height();
     }
@@ -38,12 +33,6 @@ final class Finalizer {
         target = block;
         height = blockHeight;
         advance();
-    }
-
-    void executed(Hash block) {
-        Link link = tree.get(block);
-        if (link != null && link.decided)
-            shared.patience().executed(shared.seat().now() - link.decidedNanos);
     }
 
     void deliverFromRoot() {
@@ -62,17 +51,19 @@ final class Finalizer {
 
     private void deliver(Hash towards, long towardsHeight) {
         Link last = null;
-        for (Link link : tree.pathTo(towards, towardsHeight).links()) {
+        Path path = tree.assemble(towards, towardsHeight, true);
+        if (!path.complete()) around.lacks(path);
+        for (Link link : path.links()) {
             if (!link.header.parent().equals(delivered)) continue;
             if (!link.kept) guard.keep(link.whole());
             link.kept = true;
-            delivered = link.hash;
+            delivered = link.hash();
             deliveredHeight = link.height();
-            execute.accept(link.whole());
+            around.execute(link.whole());
             link.decided = true;
-            link.decidedNanos = shared.seat().now();
+
             last = link;
         }
-        if (last != null) guard.decide(last.whole(), decisionDurable);
+        if (last != null) guard.decide(last.whole(), around::decisionDurable);
     }
 }

@@ -14,44 +14,62 @@ import meridian.replica.pool.Heads;
 import org.jspecify.annotations.Nullable;
 
 /// One block of the tree, from the moment its header is known.
-final class Link {
-    final Hash hash;
+public final class Link {
     final BlockHeader header;
-    /// Batches that were fetched for it, until it is whole.
-    final Map<Hash, Batch> fetched = new HashMap<>();
 
-    long fetchedBytes;
+    /// Batches that came for it and may not be in the pool, until it is whole.
+    final Map<Hash, Batch> supplied = new HashMap<>();
+    long suppliedBytes;
 
     /// Its batches up to the first that is missing, until it is whole.
     final List<Batch> gathered = new ArrayList<>();
-
     long gatheredBytes;
-    boolean sought;
-    long soughtNanos;
 
     @Nullable
     Block block;
+
     /// Its PROPOSE, which has been checked. A block that a quorum vouches for may come without.
     @Nullable
     Signature signature;
 
+    long proposedNanos;
+
     /// Whether the journal has the block.
     boolean kept;
+
     /// Whether it was handed to execution as final.
     boolean decided;
-
-    long decidedNanos;
 
     @Nullable
     Heads heads;
 
-    Link(Hash hash, BlockHeader header) {
-        this.hash = hash;
+    Link(BlockHeader header) {
         this.header = header;
     }
 
-    long height() {
+    public BlockHeader header() {
+        return header;
+    }
+
+    public Hash hash() {
+        return header.hash();
+    }
+
+    public long height() {
         return header.height();
+    }
+
+    public @Nullable Signature signature() {
+        return signature;
+    }
+
+    /// When its signed proposal arrived, if it has.
+    public long proposedNanos() {
+        return proposedNanos;
+    }
+
+    public boolean isWhole() {
+        return block != null;
     }
 
     Block whole() {

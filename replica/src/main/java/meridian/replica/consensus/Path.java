@@ -1,27 +1,48 @@
 package meridian.replica.consensus;
 
 import java.util.List;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.pool.Heads;
+import org.jspecify.annotations.Nullable;
 
-/// The blocks from just above the last executed one towards some target, as far as they are whole and valid.
+/// The way from just above the last executed block towards some target.
 ///
+/// @param links as far as they are whole and valid
 /// @param complete whether they reach the target
-record Path(Executed root, List<Link> links, boolean complete) {
-    long height() {
+/// @param lacking the blocks beyond them whose batches are worth fetching
+/// @param gap the header that is missing, if the way is not known
+public record Path(
+        Executed root,
+        List<Link> links,
+        boolean complete,
+        List<Link> lacking,
+        @Nullable Gap gap) {
+    /// A missing header, and whether a quorum has voted for it or for a descendant.
+    public record Gap(Hash block, long height, boolean vouched) {}
+
+    static Path unknown(Executed root, @Nullable Gap gap) {
+        return new Path(root, List.of(), false, List.of(), gap);
+    }
+
+    public long height() {
         return root.height() + links.size();
     }
 
-    long timeMillis() {
+    public Hash block() {
+        return links.isEmpty() ? root.block() : links.getLast().hash();
+    }
+
+    public long timeMillis() {
         return links.isEmpty() ? root.timeMillis() : links.getLast().header.timeMillis();
     }
 
-    boolean carries(Bytes act) {
+    public boolean carries(Bytes act) {
         return links.stream().anyMatch(link -> link.header.acts().contains(act));
     }
 
-    /// The heads that execution will reach at the end of the path.
-    Heads heads() {
+    /// The heads that execution will reach at the end of the links.
+    public Heads heads() {
         Heads heads = root.heads();
         for (Link link : links) {
             if (link.heads == null) link.heads = heads.after(link.whole(), root.keyInForce());

@@ -3,19 +3,21 @@ package meridian.replica.consensus;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import org.jspecify.annotations.Nullable;
 
-/// The signed blocks of the current view that have no certificate yet. They are bounded in number and in bytes, and lie
-/// on one chain as far as their headers can show, so a leader can neither fill the heap nor offer decoys.
+/// One member's signed blocks of the current view that are not yet executed. They are bounded in number and in bytes,
+/// and lie on one chain as far as their headers can show, so it can neither fill the heap nor offer decoys.
 final class Proposals {
     /// Twice what an honest leader can have in flight.
     private static final int MAX_BYTES = 16 << 20;
 
     private final NavigableMap<Long, Proposal> byHeight = new TreeMap<>();
     private long bytes;
+    private @Nullable Hash newest;
 
     /// Whether it is worth a check of its signature.
     boolean hasRoomFor(Proposal proposal) {
@@ -34,6 +36,13 @@ final class Proposals {
 
     void add(Proposal proposal) {
         if (byHeight.putIfAbsent(proposal.header().height(), proposal) == null) bytes += bytesOf(proposal);
+        newest = byHeight.lastEntry().getValue().header().hash();
+    }
+
+    /// Its highest block.
+    @Nullable
+    Hash newest() {
+        return newest;
     }
 
     void dropUpTo(long height) {

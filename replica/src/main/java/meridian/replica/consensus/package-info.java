@@ -1,3 +1,3 @@
-/// Ordering within one epoch: proposing, voting, and replacing a leader. The rules that safety rests on are in
-/// [meridian.replica.signing.SigningGuard]; this package decides when to ask for each signature.
+/// The mechanism of voting: blocks, votes and views within one epoch. It has no timer and no duration. What to
+/// propose, what to fetch and when to leave a view are decided outside it.
 package meridian.replica.consensus;

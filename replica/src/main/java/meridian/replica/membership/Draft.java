@@ -18,6 +18,7 @@ final class Draft {
     final SigningDomain domain;
     final Moment now;
     final long view;
+    private final int proposer;
     Roster roster;
     List<Member> answerable;
     Deadlines allowances;
@@ -26,7 +27,8 @@ final class Draft {
 
     private final List<Enactment> enactments;
 
-    Draft(SigningDomain domain, Roster roster, Records records, Moment now, long view) {
+    Draft(SigningDomain domain, Roster roster, Records records, Moment now, long view, int proposer) {
+        this.proposer = proposer;
         this.domain = domain;
         this.now = now;
         this.view = view;
@@ -65,12 +67,11 @@ final class Draft {
         Committee committee = roster.committee();
         require(committee.firstHeight() <= now.height(), "this block has already ended the epoch");
         Member member = roster.memberFor(joining);
-        seat(
-                List.of(joining),
-                committee.next(committee.seatOf(leaving), member, committee.leaderSeat(view), now.height() + 1));
+        seat(List.of(joining), committee.next(committee.seatOf(leaving), member, proposer, now.height() + 1));
     }
 
-    /// Only the keys of `changed` become answerable, so the case of a convicted member that still sits stays closed.
+    /// Only the keys of `changed` become answerable, so the case of a convicted member that still sits stays
+    /// closed.
     void seat(List<Node> changed, Committee next) {
         roster = roster.with(changed, next);
         List<Member> seated = changed.stream().map(roster::memberFor).toList();

@@ -61,7 +61,7 @@ public final class MembershipState implements Writable {
     /// Why a block at that moment would refuse the act, or nothing if it would take effect.
     public Optional<String> refusalOf(Bytes act, Moment now) {
         try {
-            var _ = judged(draft(now, 1), act);
+            var _ = judged(draft(now, 1, 0), act);
             return Optional.empty();
         } catch (MalformedException refusal) {
             return Optional.of(String.valueOf(refusal.getMessage()));
@@ -119,15 +119,18 @@ public final class MembershipState implements Writable {
 
     private MembershipState afterOrUnchanged(Bytes act, BlockHeader block) {
         try {
-            Draft draft = draft(new Moment(block.height(), block.timeMillis()), block.view());
+            int proposer = block.version() == 1
+                    ? roster.committee().leaderSeat(block.view())
+                    : block.descent().proposer();
+            Draft draft = draft(new Moment(block.height(), block.timeMillis()), block.view(), proposer);
             return draft.enact(judged(draft, act));
         } catch (MalformedException _) {
             return this;
         }
     }
 
-    private Draft draft(Moment now, long view) {
-        return new Draft(domain, roster, records, now, view);
+    private Draft draft(Moment now, long view, int proposer) {
+        return new Draft(domain, roster, records, now, view, proposer);
     }
 
     private static Enactment.Deed judged(Draft draft, Bytes act) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -17,9 +18,15 @@ final class BankQueue {
     private static final int MAX_BATCHES = 2 * Limits.WINDOW_BATCHES;
     private static final int MAX_BYTES = 2 * Limits.WINDOW_BYTES;
 
+    /// Where a batch applies. An opening has sequence 0, and its predecessor is the last opening.
+    private record Position(Hash predecessor, long sequence) {
+        static Position of(Batch batch) {
+            return new Position(batch.header().predecessor(), batch.header().sequence());
+        }
+    }
+
     private final Map<Hash, Pooled> inArrivalOrder = new LinkedHashMap<>();
-    private final Map<Hash, Pooled> byPredecessor = new HashMap<>();
-    private final Map<Hash, Pooled> openingsByPredecessor = new HashMap<>();
+    private final Map<Position, Pooled> byPosition = new HashMap<>();
     private final Map<Hash, Pooled> allBanks;
     private ChainHead ordered = ChainHead.EMPTY;
     private ChainHead reached = ChainHead.EMPTY;
@@ -37,13 +44,14 @@ final class BankQueue {
         Batch batch = pooled.batch();
         boolean urgent = source == BatchPool.Source.AWAITED;
         Pooled known = inArrivalOrder.get(batch.hash());
-        if (known != null && urgent) indexFor(batch).put(batch.header().predecessor(), known);
+        if (known != null && urgent) byPosition.put(Position.of(batch), known);
         if (known != null || isSpent(batch) || !hasRoomFor(source)) return false;
         if (full && urgent) makeRoom();
         inArrivalOrder.put(batch.hash(), pooled);
         allBanks.put(batch.hash(), pooled);
-        if (urgent) indexFor(batch).put(batch.header().predecessor(), pooled);
-        else indexFor(batch).putIfAbsent(batch.header().predecessor(), pooled);
+        if (urgent) byPosition.put(Position.of(batch), pooled);
+        else byPosition.putIfAbsent(Position.of(batch), pooled);
+        extendReach();
         account(batch.sizeBytes());
         return true;
     }
@@ -71,20 +79,22 @@ final class BankQueue {
     /// A batch that applies at this head. An opening goes first, since it voids the others.
     @Nullable
     Pooled next(ChainHead head) {
-        Pooled next = openingsByPredecessor.getOrDefault(head.opening(), byPredecessor.get(head.batch()));
-        if (next == null || head.after(next.batch()) != null) return next;
-        remove(next);
-        return null;
+        Pooled opening = byPosition.get(new Position(head.opening(), 0));
+        return opening != null ? opening : after(head);
+    }
+
+    private @Nullable Pooled after(ChainHead head) {
+        return head.sequence() == 0 ? null : byPosition.get(new Position(head.batch(), head.sequence() + 1));
     }
 
     /// The sequence up to which the chain goes on here without a gap.
     long reach() {
-        for (Pooled next; (next = byPredecessor.get(reached.batch())) != null; ) {
-            ChainHead after = reached.after(next.batch());
-            if (after == null) break;
-            reached = after;
-        }
         return reached.sequence();
+    }
+
+    private void extendReach() {
+        for (Pooled next; (next = after(reached)) != null; )
+            reached = Objects.requireNonNull(reached.after(next.batch()));
     }
 
     void ordered(ChainHead head) {
@@ -94,6 +104,7 @@ final class BankQueue {
         if (reopened || head.sequence() >= reached.sequence()) reached = head;
         if (reopened) removeIf(pooled -> isSpent(pooled.batch()));
         else removeOldestWhile(pooled -> isSpent(pooled.batch()));
+        extendReach();
     }
 
     void removeOldestWhile(Predicate<Pooled> unwanted) {
@@ -118,16 +129,12 @@ final class BankQueue {
         Batch batch = pooled.batch();
         inArrivalOrder.remove(batch.hash());
         allBanks.remove(batch.hash());
-        indexFor(batch).remove(batch.header().predecessor(), pooled);
+        byPosition.remove(Position.of(batch), pooled);
         account(-batch.sizeBytes());
     }
 
     private void account(int change) {
         bytes += change;
         full = bytes >= MAX_BYTES || inArrivalOrder.size() >= MAX_BATCHES;
-    }
-
-    private Map<Hash, Pooled> indexFor(Batch batch) {
-        return batch.header().isOpening() ? openingsByPredecessor : byPredecessor;
     }
 }

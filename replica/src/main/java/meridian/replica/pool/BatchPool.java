@@ -1,8 +1,10 @@
 package meridian.replica.pool;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -48,6 +50,20 @@ public final class BatchPool {
     /// A batch of this bank that applies at this head.
     public @Nullable Pooled next(int bank, ChainHead head) {
         return queue(bank).next(head);
+    }
+
+    /// The batches that apply one after another from this head, until either limit is reached.
+    public List<Pooled> backlog(int bank, ChainHead from, int maxBatches, int maxBytes) {
+        var backlog = new ArrayList<Pooled>();
+        ChainHead head = from;
+        for (int bytes = 0; backlog.size() < maxBatches && bytes < maxBytes; ) {
+            Pooled next = next(bank, head);
+            if (next == null) break;
+            backlog.add(next);
+            bytes += next.batch().sizeBytes();
+            head = Objects.requireNonNull(head.after(next.batch()));
+        }
+        return backlog;
     }
 
     /// For each bank, the sequence up to which its chain goes on here without a gap.

@@ -1,6 +1,5 @@
 package meridian.replica.seat;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -14,7 +13,6 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Tally;
-import meridian.replica.consensus.Seat;
 import meridian.replica.signing.SigningGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class Certifier {
     private static final int MAX_AHEAD_BLOCKS = 1024;
     private static final int LAGGING_BLOCKS = 64;
-    static final long STALL_NANOS = Duration.ofMillis(100).toNanos();
 
     private record Unsigned(Commit commit, Consumer<Signed<Commit>> signed) {}
 
@@ -32,6 +29,7 @@ final class Certifier {
     private final Consumer<Certificate<Commit>> certified;
     private final NavigableMap<Long, Tally<Commit>> tallies = new TreeMap<>();
     private final long[] remindedNanos;
+    private final long stallNanos;
     private @Nullable Certificate<Commit> latest;
     private long height;
     private long certifiedNanos;
@@ -39,7 +37,13 @@ final class Certifier {
     /// Since when a COMMIT of its own has waited with no new certificate.
     private long waitingNanos;
 
-    Certifier(Seat seat, SigningGuard guard, long certifiedHeight, Consumer<Certificate<Commit>> certified) {
+    Certifier(
+            Seat seat,
+            SigningGuard guard,
+            long certifiedHeight,
+            long stallNanos,
+            Consumer<Certificate<Commit>> certified) {
+        this.stallNanos = stallNanos;
         this.seat = seat;
         this.guard = guard;
         this.certified = certified;
@@ -107,15 +111,15 @@ final class Certifier {
     /// Shows the latest certificate to a member that is well behind, or behind at all when nothing moves.
     void remind(int member, Heartbeat heartbeat) {
         long lag = height - heartbeat.certifiedHeight();
-        boolean needed = lag > LAGGING_BLOCKS || (lag > 0 && sinceCertificateNanos() > STALL_NANOS);
-        if (latest == null || !needed || seat.now() - remindedNanos[member] < STALL_NANOS) return;
+        boolean needed = lag > LAGGING_BLOCKS || (lag > 0 && sinceCertificateNanos() > stallNanos);
+        if (latest == null || !needed || seat.now() - remindedNanos[member] < stallNanos) return;
         remindedNanos[member] = seat.now();
         seat.send(member, new CommitCertified(latest));
     }
 
     /// Repeats this member's COMMIT if it has waited too long for a certificate, and says whether it did.
     boolean resendIfStalled() {
-        if (own == null || own.statement().height() <= height || seat.now() - waitingNanos <= STALL_NANOS) return false;
+        if (own == null || own.statement().height() <= height || seat.now() - waitingNanos <= stallNanos) return false;
         seat.broadcast(new Committed(own));
         return true;
     }

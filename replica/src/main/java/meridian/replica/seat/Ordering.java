@@ -2,10 +2,9 @@ package meridian.replica.seat;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
@@ -25,13 +24,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
-import meridian.replica.consensus.Consensus;
-import meridian.replica.consensus.OrderingSettings;
-import meridian.replica.consensus.Patience;
-import meridian.replica.consensus.PeerHealth;
-import meridian.replica.consensus.Seat;
-import meridian.replica.consensus.Waste;
-import meridian.replica.pool.ActPool;
+import meridian.replica.liveness.Waste;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.BatchPool.Source;
@@ -42,6 +35,7 @@ import meridian.replica.port.Platform;
 import meridian.replica.signing.Fence;
 import meridian.replica.signing.Journal;
 import meridian.replica.signing.SigningGuard;
+import meridian.replica.timing.Span;
 import org.jspecify.annotations.Nullable;
 
 /// The part of a core or standby node that votes. It takes a seat when the ledger gives it one and the fence allows it,
@@ -49,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class Ordering implements Part {
     private static final System.Logger LOG = System.getLogger(Ordering.class.getName());
     private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(100);
-    private static final long POOL_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long POOL_NANOS_WHILE_BEHIND = Duration.ofSeconds(2).toNanos();
 
     private final Platform platform;
     private final Loop loop;
@@ -58,8 +50,7 @@ public final class Ordering implements Part {
     private final Execution execution;
     private final ForgeryCounter forgeries;
     private final SigningDomain countingDomain;
-    private final BatchPool batches = new BatchPool();
-    private final Set<PublicKey> cheats = new HashSet<>();
+    private final BatchPool batches;
     private final Journal journal;
     private final Fence fence;
     private final BatchChecks checks;
@@ -67,13 +58,13 @@ public final class Ordering implements Part {
     private final Router router;
     private final ActDesk actDesk;
     private final ResultFeed feed;
-    private final Consensus.Surroundings around;
+    private final NodeState node;
     private @Nullable Standing standing;
     private @Nullable Certificate<Commit> certificate;
     private long durableHeight;
     private boolean halted;
     private boolean diverged;
-    private @Nullable Term term;
+    private @Nullable EpochService service;
     private volatile OrderingReport report = OrderingReport.STARTING;
     private volatile @Nullable SigningGuard keyHolder;
 
@@ -86,25 +77,15 @@ public final class Ordering implements Part {
         forgeries = new ForgeryCounter(domain.scheme());
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes());
-        fence = new Fence(platform, loop, domain, self, journal, this::reconsiderSeat);
+        fence = new Fence(platform, loop, domain, self, journal, settings.timing(), this::reconsiderSeat);
         var arrivals = new Arrivals(loop, this::admitChecked, () -> loop.post(this::advance));
+        node = NodeState.of(settings.timing(), arrivals);
+        batches = node.batches();
         checks = new BatchChecks(platform, domain, arrivals);
         intake = new Intake(loop, batches, checks, this::handle);
         router = new Router(platform.network(), execution);
         feed = new ResultFeed(platform.loop("results"), platform.network());
-        var acts = new ActPool();
-        actDesk = new ActDesk(loop, platform.loop("acts"), acts, execution);
-        around = new Consensus.Surroundings(
-                settings,
-                arrivals,
-                batches,
-                acts,
-                new PeerHealth(loop),
-                new Patience(settings),
-                journal::syncNanos,
-                cheats::contains,
-                execution::finalized,
-                execution::accuse);
+        actDesk = new ActDesk(loop, platform.loop("acts"), node.acts(), execution);
     }
 
     @Override
@@ -121,7 +102,7 @@ public final class Ordering implements Part {
             case ClientMessage.Submit(var batch)
             when from instanceof Peer.Gateway gateway -> intake.submit(gateway, batch);
             case ClientMessage other when from instanceof Peer.Gateway gateway -> feed.receive(gateway, other);
-            case ConsensusMessage consensus when from instanceof Peer.Node node -> intake.receive(node, consensus);
+            case ConsensusMessage consensus when from instanceof Peer.Node peer -> intake.receive(peer, consensus);
             default -> {}
         }
     }
@@ -129,10 +110,10 @@ public final class Ordering implements Part {
     @Override
     public void disconnected(Peer peer) {
         if (peer instanceof Peer.Gateway gateway) feed.disconnected(gateway);
-        if (!(peer instanceof Peer.Node node)) return;
-        intake.afterMessagesOf(node, () -> {
-            around.health().disconnected(node);
-            if (term != null) term.consensus().disconnected(node);
+        if (!(peer instanceof Peer.Node member)) return;
+        intake.afterMessagesOf(member, () -> {
+            node.health().disconnected(member);
+            if (service != null) service.judgeLeader();
         });
     }
 
@@ -141,8 +122,8 @@ public final class Ordering implements Part {
         loop.post(() -> {
             follow(next);
             showLastCommit();
-            if (term != null && term.seat().epoch() == next.roster().committee().epoch())
-                term.consensus().restored(next.asRoot());
+            if (service != null
+                    && service.seat().epoch() == next.roster().committee().epoch()) service.restored(next);
             reconsiderSeat();
         });
     }
@@ -156,8 +137,8 @@ public final class Ordering implements Part {
                 return;
             }
             if (guard != null) guard.follow(block);
-            around.acts().remove(block.acts());
-            if (term != null) term.executed(next, block, waste, results);
+            node.acts().remove(block.acts());
+            if (service != null) service.executed(next, block, waste, results);
             follow(next);
         });
     }
@@ -167,7 +148,7 @@ public final class Ordering implements Part {
         loop.post(() -> {
             certificate = next;
             router.certified(next.statement());
-            if (term != null) term.certified(next);
+            if (service != null) service.certified(next);
         });
     }
 
@@ -183,7 +164,10 @@ public final class Ordering implements Part {
 
     /// A proof shows that this member cheated, so it is no longer followed as a leader.
     public void distrust(PublicKey votingKey) {
-        loop.post(() -> cheats.add(votingKey));
+        loop.post(() -> {
+            node.cheats().add(votingKey);
+            if (service != null) service.judgeLeader();
+        });
     }
 
     /// Nothing is signed while there is a reason to halt.
@@ -214,16 +198,15 @@ public final class Ordering implements Part {
 
     private void handle(Peer.Node from, ConsensusMessage message, long arrivedNanos) {
         long forgedBefore = forgeries.forgeries();
-        around.health().heard(from, message, arrivedNanos);
+        node.health()
+                .heard(from, message, arrivedNanos, loop.wallMillis() - (loop.nanoTime() - arrivedNanos) / 1_000_000);
         switch (message) {
             case RelayedBatch(var batch)
-            when term != null && term.seat().others().contains(from) -> {
-                admit(
-                        new Pooled(batch, arrivedNanos),
-                        term.consensus().awaits(batch) ? Source.AWAITED : Source.RELAYED);
+            when service != null && service.seat().others().contains(from) -> {
+                admit(new Pooled(batch, arrivedNanos), service.relayed(batch) ? Source.AWAITED : Source.RELAYED);
                 advance();
             }
-            case OfferAct(var act) when term != null -> actDesk.offer(from, act);
+            case OfferAct(var act) when service != null -> actDesk.offer(from, act);
             case RestartAnswer answer -> fence.answered(from, answer);
             default -> router.route(from, message, arrivedNanos);
         }
@@ -236,12 +219,12 @@ public final class Ordering implements Part {
 
     private boolean admit(Pooled pooled, Source source) {
         boolean added = standing != null && standing.mayPay(pooled.batch()) && batches.add(pooled, source);
-        if (term != null) term.consensus().arrived(pooled.batch());
+        if (service != null) service.arrived(pooled.batch());
         return added;
     }
 
     private void advance() {
-        if (term != null) term.consensus().advance();
+        if (service != null) service.advance();
     }
 
     private void follow(Standing next) {
@@ -254,22 +237,22 @@ public final class Ordering implements Part {
         fence.follow(next.roster(), next.commit().timeMillis());
     }
 
-    /// A new epoch is entered only once the certificate that opens it is durable here. Otherwise a crash could leave a
-    /// key that has moved on beside a ledger that has not.
+    /// A new epoch is entered only once the certificate that opens it is durable here. Otherwise a crash could
+    /// leave a key that has moved on beside a ledger that has not.
     private void reconsiderSeat() {
         if (standing == null) return;
         Committee committee = standing.roster().committee();
         boolean opened = durableHeight >= committee.firstHeight() - 1;
-        if (term != null
+        if (service != null
                 && (halted
-                        || !term.uses(fence.guard())
-                        || (opened && term.seat().epoch() < committee.epoch()))) {
-            term.seat().leave();
-            term = null;
+                        || !service.uses(fence.guard())
+                        || (opened && service.seat().epoch() < committee.epoch()))) {
+            service.seat().leave();
+            service = null;
             router.routeTo(null);
-            around.acts().clear();
+            node.acts().clear();
         }
-        SigningGuard guard = term == null && opened && !halted ? fence.guardFor(committee) : null;
+        SigningGuard guard = service == null && opened && !halted ? fence.guardFor(committee) : null;
         if (guard != null) takeSeat(guard, committee, standing);
     }
 
@@ -291,17 +274,17 @@ public final class Ordering implements Part {
         router.sightings().saw(committee, guard.lock());
         router.sightings().saw(committee, certificate);
         var seat = new Seat(committee, index, countingDomain, loop, platform.network());
-        var next = new Term(seat, guard, around, execution, feed, from);
-        term = next;
+        var next = new EpochService(seat, guard, node, execution, feed, from);
+        service = next;
         if (certificate != null) next.certified(certificate);
-        next.consensus().start(fence.takeJournaledBlocks());
+        next.start(fence.takeJournaledBlocks());
         router.routeTo(next);
     }
 
     private void upkeep() {
-        around.arrivals().collect();
-        boolean behind = term == null || term.consensus().isFarBehind();
-        batches.dropArrivedBefore(loop.nanoTime() - (behind ? POOL_NANOS_WHILE_BEHIND : POOL_NANOS));
+        node.arrivals().collect();
+        boolean behind = service == null || service.isFarBehind();
+        batches.dropArrivedBefore(loop.nanoTime() - node.timing().nanos(behind ? Span.FAR_BEHIND : Span.MEMORY));
         SigningGuard guard = fence.guard();
         if (guard != null) keyHolder = guard;
         report = new OrderingReport(
@@ -309,6 +292,7 @@ public final class Ordering implements Part {
                 standing != null && fence.isClearedFor(standing.roster().committee()),
                 guard != null && fence.isFenced(),
                 fence.wantsKeyOrdered(),
-                term == null ? null : term.report());
+                service == null ? null : service.report(),
+                Map.copyOf(node.viewChanges()));
     }
 }

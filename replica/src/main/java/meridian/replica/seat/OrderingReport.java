@@ -1,8 +1,10 @@
 package meridian.replica.seat;
 
 import java.util.List;
+import java.util.Map;
 import meridian.protocol.crypto.PublicKey;
-import meridian.replica.consensus.PeerHealth;
+import meridian.protocol.message.Doubt;
+import meridian.replica.liveness.PeerHealth;
 import org.jspecify.annotations.Nullable;
 
 /// What ordering has lately observed.
@@ -12,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 /// @param fenced whether the ledger knows this node by another key
 /// @param wantsKeyOrdered whether the fresh key of a fenced node should now be put on the ledger
 /// @param term absent unless the node is voting
+/// @param viewChanges how many views have ended while it voted, by the doubt that most members gave
 public record OrderingReport(
         @Nullable PublicKey votingKey,
         boolean checked,
         boolean fenced,
         boolean wantsKeyOrdered,
-        @Nullable TermReport term) {
-    static final OrderingReport STARTING = new OrderingReport(null, false, false, false, null);
+        @Nullable TermReport term,
+        Map<Doubt, Long> viewChanges) {
+    static final OrderingReport STARTING = new OrderingReport(null, false, false, false, null, Map.of());
 
     /// The epoch in which this node votes.
     ///

@@ -23,7 +23,7 @@ import meridian.protocol.vote.Signed;
 import meridian.replica.signing.Sightings;
 import org.jspecify.annotations.Nullable;
 
-/// Sorts members' messages by epoch. Those of the term go to it, and those of an epoch that this node is about to
+/// Sorts members' messages by epoch. Those of the service go to it, and those of an epoch that this node is about to
 /// enter wait for it. It also does what every node owes the others, with a seat or without: it shows a restarted node
 /// what that node has signed, and tells one in an old epoch that it is behind.
 final class Router {
@@ -35,7 +35,7 @@ final class Router {
     private final Execution execution;
     private final Sightings sightings = new Sightings();
     private final Map<Peer.Node, Deque<Early>> early = new LinkedHashMap<>();
-    private @Nullable Term term;
+    private @Nullable EpochService service;
     private long certifiedEpoch;
     private long certifiedHeight;
 
@@ -53,8 +53,8 @@ final class Router {
         certifiedHeight = Math.max(certifiedHeight, commit.height());
     }
 
-    void routeTo(@Nullable Term next) {
-        term = next;
+    void routeTo(@Nullable EpochService next) {
+        service = next;
         if (next == null) return;
         var waiting = new LinkedHashMap<>(early);
         early.clear();
@@ -69,15 +69,15 @@ final class Router {
             network.send(from, new RestartAnswer(nonce, certifiedEpoch, sightings.of(from)));
             return;
         }
-        long termEpoch = term == null ? 0 : term.seat().epoch();
-        long epoch = epochOf(message).orElse(termEpoch);
-        if (term != null && epoch == termEpoch) term.receive(from, message, arrivedNanos);
-        else if (epoch > termEpoch && !(message instanceof Heartbeat)) hold(from, new Early(message, arrivedNanos));
+        long servedEpoch = service == null ? 0 : service.seat().epoch();
+        long epoch = epochOf(message).orElse(servedEpoch);
+        if (service != null && epoch == servedEpoch) service.receive(from, message, arrivedNanos);
+        else if (epoch > servedEpoch && !(message instanceof Heartbeat)) hold(from, new Early(message, arrivedNanos));
     }
 
     private void compareEpochs(Peer.Node from, Heartbeat heartbeat) {
         if (heartbeat.certifiedHeight() > certifiedHeight
-                && (term == null || heartbeat.epoch() > term.seat().epoch())) {
+                && (service == null || heartbeat.epoch() > service.seat().epoch())) {
             execution.behind(from, heartbeat.certifiedHeight());
         } else if (heartbeat.epoch() < certifiedEpoch
                 && heartbeat.view() > 0

@@ -13,6 +13,8 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.replica.port.Platform;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether this node's voting key may be used. A key whose record is missing, damaged or old is destroyed and
@@ -20,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /// loop.
 public final class Fence {
     private static final System.Logger LOG = System.getLogger(Fence.class.getName());
-    private static final Duration ASK_INTERVAL = Duration.ofMillis(100);
-    /// Long enough for a running copy to sign the COMMIT of an idle block.
-    private static final long ROUND_NANOS = Duration.ofMillis(500).toNanos();
 
     private static final long RECENT_MILLIS = 5000;
 
@@ -31,6 +30,7 @@ public final class Fence {
     private final SigningDomain domain;
     private final String self;
     private final Journal journal;
+    private final Timing timing;
     private final Runnable changed;
     private final long startedMillis;
     private @Nullable SigningGuard guard;
@@ -43,7 +43,15 @@ public final class Fence {
     private boolean oldKeySilent;
 
     /// Calls `changed` whenever [#guardFor] may have a new answer.
-    public Fence(Platform platform, Loop loop, SigningDomain domain, String self, Journal journal, Runnable changed) {
+    public Fence(
+            Platform platform,
+            Loop loop,
+            SigningDomain domain,
+            String self,
+            Journal journal,
+            Timing timing,
+            Runnable changed) {
+        this.timing = timing;
         this.platform = platform;
         this.loop = loop;
         this.domain = domain;
@@ -55,7 +63,7 @@ public final class Fence {
 
     public void start() {
         journal.open(this::opened);
-        loop.every(ASK_INTERVAL, this::tick);
+        loop.every(Duration.ofNanos(timing.nanos(Span.RESEND_INTERVAL)), this::tick);
     }
 
     private void opened(Journal.Opened record) {
@@ -95,7 +103,8 @@ public final class Fence {
                 && (guard == null || !guard.key().equals(keyIn(roster)));
     }
 
-    /// Whether the fresh key should be ordered, which it should not be while another copy of the node may be running.
+    /// Whether the fresh key should be ordered, which it should not be while another copy of the node may be
+    /// running.
     public boolean wantsKeyOrdered() {
         return guard != null && isFenced() && oldKeySilent;
     }
@@ -144,12 +153,15 @@ public final class Fence {
                 platform.stop("another copy of " + self + " is running and signing");
         }
         earlierCheck = finished;
-        if (!oldKeySilent && loop.nanoTime() - checkStartedNanos >= ROUND_NANOS) startCheck(committee);
+        // Long enough for a running copy to sign the COMMIT of an idle block.
+        long roundNanos = 2 * timing.nanos(Span.IDLE_INTERVAL) + timing.nanos(Span.RESEND_INTERVAL);
+        if (!oldKeySilent && loop.nanoTime() - checkStartedNanos >= roundNanos) startCheck(committee);
     }
 
     private void startCheck(Committee committee) {
         checkStartedNanos = loop.nanoTime();
-        check = new RestartCheck(committee, self, platform.random().nextLong(), checkStartedNanos);
+        check = new RestartCheck(
+                committee, self, platform.random().nextLong(), checkStartedNanos + timing.nanos(Span.RESTART_WAIT));
         check.ask(platform.network());
     }
 

@@ -1,6 +1,5 @@
 package meridian.replica.signing;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,22 +14,21 @@ import meridian.protocol.vote.Commit;
 /// One round of asking a committee what it has seen this node sign. 2f answers are enough, so that a bare quorum can
 /// restart together; the rest are waited for briefly, since any one of them may be the only witness.
 public final class RestartCheck {
-    private static final long PATIENCE_NANOS = Duration.ofMillis(200).toNanos();
 
     private final Committee committee;
     private final List<Peer.Node> asked;
     private final long nonce;
-    private final long startedNanos;
+    private final long waitUntilNanos;
     private final Map<Peer.Node, RestartAnswer> answers = new LinkedHashMap<>();
 
-    public RestartCheck(Committee committee, String self, long nonce, long nowNanos) {
+    public RestartCheck(Committee committee, String self, long nonce, long waitUntilNanos) {
         this.committee = committee;
         this.asked = committee.members().stream()
                 .filter(member -> !member.name().equals(self))
                 .map(member -> new Peer.Node(member.name()))
                 .toList();
         this.nonce = nonce;
-        this.startedNanos = nowNanos;
+        this.waitUntilNanos = waitUntilNanos;
     }
 
     public Committee committee() {
@@ -49,7 +47,7 @@ public final class RestartCheck {
 
     public boolean isComplete(long nowNanos) {
         return answers.size() == asked.size()
-                || (answers.size() >= 2 * committee.faults() && nowNanos - startedNanos >= PATIENCE_NANOS);
+                || (answers.size() >= 2 * committee.faults() && nowNanos - waitUntilNanos >= 0);
     }
 
     /// Whether the check speaks for this epoch too, because nobody who answered had reached it.
@@ -57,8 +55,8 @@ public final class RestartCheck {
         return epoch == committee.epoch() || answers.values().stream().allMatch(answer -> answer.epoch() < epoch);
     }
 
-    /// Whether f+1 members have seen a newer COMMIT from this node's name than in an earlier round. An honest one is
-    /// among them, so something is signing under that name right now.
+    /// Whether f+1 members have seen a newer COMMIT from this node's name than in an earlier round. An honest one
+    /// is among them, so something is signing under that name right now.
     public boolean showsSigningSince(RestartCheck earlier) {
         return answers.keySet().stream()
                         .filter(peer ->

@@ -43,6 +43,9 @@ public final class SigningGuard {
 
     private @Nullable ChainEnd proposed;
 
+    /// Whether the chain that it backs has passed through its last proposal.
+    private boolean backsOwnBlocks;
+
     public SigningGuard(SigningDomain domain, Journal journal, Journal.Opened record) {
         this.domain = domain;
         this.journal = journal;
@@ -68,7 +71,8 @@ public final class SigningGuard {
         }
     }
 
-    /// Claims the right to propose in this view, once ever. Proposals then need no sync of their own.
+    /// Claims the right to propose in this view, once ever. Proposals then need no sync of their own, and a process
+    /// that has restarted takes no more turns in the view.
     public boolean lead(Runnable whenDurable) {
         if (marks.inView().led() || hasNullified()) return false;
         marks = marks.leading();
@@ -78,24 +82,37 @@ public final class SigningGuard {
         return true;
     }
 
-    /// Rule 1: PROPOSE, each block on top of the last. Call it only after [#lead] has reported back.
-    public Signed<Vote> propose(BlockHeader block) {
-        Vote vote = block.vote(Vote.Kind.PROPOSE);
-        ChainEnd end = proposed != null ? proposed : startOfView(opening());
-        if (!isCurrent(vote)
-                || ledView != vote.view()
-                || end == null
-                || end.proposer() != seat
-                || !end.isContinuedBy(block)) {
-            throw new IllegalStateException("not allowed to propose " + block);
-        }
-        proposed = ChainEnd.at(block);
-        return sign(vote, seat);
+    /// Whether this process may take a turn in the view.
+    public boolean mayLead() {
+        return ledView == marks.view() && !hasNullified();
     }
 
-    /// Rule 2: NOTARIZE, for the next block of the one chain that this key backs in the view. The caller has checked
-    /// the
-    /// block's PROPOSE, and its opening if it has one.
+    /// The block on which this key may propose now: its own last one within a turn, and otherwise the block that it
+    /// backs, if that hands it the turn. Null while it is another's turn, or its claim is not yet durable.
+    public @Nullable ChainEnd proposalBase() {
+        Marks durable = journal.durable();
+        if (!mayLead()
+                || durable.epoch() != marks.epoch()
+                || durable.view() != marks.view()
+                || !durable.inView().led()) return null;
+        if (proposed != null && proposed.proposer() == seat) return proposed;
+        if (proposed != null && !backsOwnBlocks) return null;
+        ChainEnd end = chain() != null ? chain() : startOfView(opening());
+        return end != null && end.proposer() == seat ? end : null;
+    }
+
+    /// Rule 1: PROPOSE, for a child of [#proposalBase]. So all of this key's proposals in a view lie on one chain.
+    public Signed<Vote> propose(BlockHeader block) {
+        ChainEnd end = proposalBase();
+        if (end == null || !end.isContinuedBy(block))
+            throw new IllegalStateException("not allowed to propose " + block);
+        proposed = ChainEnd.at(block);
+        backsOwnBlocks = false;
+        return sign(block.vote(Vote.Kind.PROPOSE), seat);
+    }
+
+    /// Rule 2: NOTARIZE, for the next block of the one chain that this key backs in the view. The caller has
+    /// checked the block's PROPOSE, and its opening if it has one.
     public boolean notarize(Block block, Consumer<Signed<Vote>> send) {
         BlockHeader header = block.header();
         if (header.version() == 1) return false;
@@ -103,6 +120,7 @@ public final class SigningGuard {
         ChainEnd end = chain() != null ? chain() : startOfView(header.descent().opening());
         if (!isCurrent(vote) || end == null || !end.isContinuedBy(header)) return false;
         marks = marks.notarizing(header);
+        backsOwnBlocks |= proposed != null && proposed.block().equals(header.hash());
         journal.append(block);
         signWhenDurable(vote, send);
         return true;
@@ -134,6 +152,7 @@ public final class SigningGuard {
         ChainEnd joined = OneChain.join(chain(), notarized, headers);
         if (joined == null) return false;
         marks = marks.backing(joined).locking(notarization);
+        backsOwnBlocks |= joined.equals(proposed);
         signWhenDurable(notarized.as(Vote.Kind.FINALIZE), send);
         return true;
     }
@@ -208,7 +227,8 @@ public final class SigningGuard {
         return marks.decided();
     }
 
-    /// Whether this is the key's own signature on something that its record lacks, which proves that the disk is old.
+    /// Whether this is the key's own signature on something that its record lacks, which proves that the disk is
+    /// old.
     public boolean hasForgotten(Signed<?> signed) {
         return marks.lack(signed.statement()) && domain.verify(key(), signed.statement(), signed.signature());
     }
@@ -216,6 +236,11 @@ public final class SigningGuard {
     /// Signs a claim that is not a statement, to show that this node holds the key. Safe on any thread.
     public Signature provePossession(Signable claim) {
         return SigningRecord.provePossession(signer, domain, claim);
+    }
+
+    /// How long a sync of its record has lately taken.
+    public long syncNanos() {
+        return journal.syncNanos();
     }
 
     public PublicKey key() {

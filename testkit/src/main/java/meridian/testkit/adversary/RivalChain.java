@@ -15,10 +15,9 @@ final class RivalChain {
         BlockHeader real = proposal.header();
         boolean continues =
                 original != null && real.parent().equals(original.header().hash());
-        long later = real.timeMillis() + 1;
-        BlockHeader header = continues && rival != null
-                ? ChainEnd.at(rival.header()).child(later, real.batches(), real.acts())
-                : real.with(later, real.batches(), real.acts());
+        BlockHeader beside = real.with(real.timeMillis() + 1, real.batches(), real.acts());
+        BlockHeader header =
+                continues && rival != null ? ChainEnd.at(rival.header()).childLike(beside) : beside;
         original = proposal;
         rival = hands.propose(proposal.signed(), header);
         return rival;

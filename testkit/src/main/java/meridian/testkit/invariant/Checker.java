@@ -75,6 +75,11 @@ public final class Checker implements Wiretap {
         return epochs.lastEntry().getValue().view();
     }
 
+    /// The seat whose turn it is in that view, by its highest notarized block.
+    public int leaderSeat() {
+        return epochs.lastEntry().getValue().leaderSeat();
+    }
+
     /// The views of all epochs so far.
     public long views() {
         return epochs.values().stream().mapToLong(Epoch::view).sum();

@@ -18,6 +18,7 @@ import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
+import org.jspecify.annotations.Nullable;
 
 /// Every valid signature of one committee that has left any process, and what they add up to. It knows more than any
 /// member does, so whatever a member could rightly sign is allowed here.
@@ -34,6 +35,7 @@ final class Epoch {
     private final Map<Long, Hash> finalized = new HashMap<>();
     private final Map<Backer, NavigableMap<Long, Hash>> chains = new HashMap<>();
     private long highestView = 1;
+    private @Nullable Vote highestNotarized;
 
     Epoch(Committee committee, Sightings sightings) {
         this.committee = committee;
@@ -52,6 +54,12 @@ final class Epoch {
         return highestView;
     }
 
+    int leaderSeat() {
+        return highestNotarized == null || highestNotarized.view() < highestView
+                ? committee.leaderSeat(highestView)
+                : sightings.header(highestNotarized.block()).descent().successor();
+    }
+
     Offences recordOf(int seat) {
         return records.get(seat);
     }
@@ -67,7 +75,11 @@ final class Epoch {
         BitSet seats = signers.computeIfAbsent(signed.statement(), _ -> new BitSet());
         if (seats.get(signed.seat())) return false;
         seats.set(signed.seat());
-        return seats.cardinality() == quorum();
+        if (seats.cardinality() != quorum()) return false;
+        if (signed.statement() instanceof Vote vote
+                && vote.kind() == Vote.Kind.NOTARIZE
+                && (highestNotarized == null || vote.rank().isAbove(highestNotarized.rank()))) highestNotarized = vote;
+        return true;
     }
 
     /// Takes a block that has a quorum of FINALIZE votes, and its ancestors, as final.
@@ -100,7 +112,7 @@ final class Epoch {
         if (vote.view() > highestView) return "that view is not open";
         String branch = brokenByBranch(vote, seat);
         if (!branch.isEmpty()) return branch;
-        int leader = (int) ((vote.view() - 1) % committee.size());
+        int leader = vote.kind() == Vote.Kind.FINALIZE ? seat : entitledTo(sightings.header(vote.block()));
         return switch (vote.kind()) {
             case PROPOSE -> seat == leader ? "" : "it is not the leader";
             case NOTARIZE ->
@@ -112,9 +124,14 @@ final class Epoch {
         };
     }
 
-    /// The higher of any two blocks that a member backs in a view must descend from the lower, by parent links and by
-    /// its
-    /// ancestors alike.
+    /// The seat that may propose this block: the view's first leader, or whom its parent names.
+    private int entitledTo(BlockHeader block) {
+        if (block.descent().beginsView()) return (int) ((block.view() - 1) % committee.size());
+        return sightings.header(block.parent()).descent().successor();
+    }
+
+    /// The higher of any two blocks that a member backs in a view must descend from the lower, by parent links and
+    /// by its ancestors alike.
     private String brokenByBranch(Vote vote, int seat) {
         var backed = chains.computeIfAbsent(
                 new Backer(seat, vote.view(), vote.kind() == Vote.Kind.PROPOSE), _ -> new TreeMap<>());

@@ -70,16 +70,18 @@ public final class Consortium {
         return committee().members().stream().map(member -> node(member.name())).toList();
     }
 
+    /// The member whose turn it is.
     public SimNode leader() {
-        return members().get(committee().leaderSeat(view()));
+        return members().get(checker().leaderSeat());
     }
 
-    /// The members other than the leader, in the order in which they will lead.
+    /// The members other than the leader, in the order in which they will open views.
     public List<SimNode> voters() {
         List<SimNode> members = members();
         return Stream.iterate(view() + 1, later -> later + 1)
-                .limit(members.size() - 1)
+                .limit(members.size())
                 .map(later -> members.get(committee().leaderSeat(later)))
+                .filter(member -> !member.equals(leader()))
                 .toList();
     }
 
@@ -143,8 +145,8 @@ public final class Consortium {
         return copy;
     }
 
-    /// Kills a bank's gateways and hands its payment key to a machine that sends whatever the scenario signs. The bank
-    /// leaves [#banks].
+    /// Kills a bank's gateways and hands its payment key to a machine that sends whatever the scenario signs. The
+    /// bank leaves [#banks].
     public RogueGateway turnRogue(SimBank bank) {
         bank.gateways().forEach(Host::kill);
         banks.remove(bank);

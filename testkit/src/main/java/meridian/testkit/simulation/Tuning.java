@@ -1,19 +1,23 @@
 package meridian.testkit.simulation;
 
+import java.time.Duration;
 import meridian.client.ClientSettings;
 import meridian.protocol.roster.Parameters;
-import meridian.replica.consensus.OrderingSettings;
 import meridian.replica.follower.FollowerSettings;
+import meridian.replica.seat.OrderingSettings;
 import meridian.replica.storage.StorageSettings;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 
 /// The settings of every process in a run.
 public record Tuning(
         OrderingSettings ordering, FollowerSettings follower, ClientSettings client, Parameters parameters) {
     private static final int SEGMENT_BYTES = 16 << 10;
 
-    /// Production's timing, with sizes so small that a short run fills segments, takes snapshots and pages replies.
+    /// Production's timing for code that is warm from the start, with sizes
+    /// so small that a short run fills segments, takes snapshots and pages replies.
     public static final Tuning SMALL = new Tuning(
-            withSegments(OrderingSettings.DEFAULT, SEGMENT_BYTES),
+            new OrderingSettings(Timing.DEFAULT.with(Span.COLD_ALLOWANCE, Duration.ZERO), SEGMENT_BYTES),
             FollowerSettings.defaults()
                     .withStorage(
                             new StorageSettings(StorageSettings.Retention.KEEP, SEGMENT_BYTES, 4L * SEGMENT_BYTES, 0))
@@ -37,15 +41,12 @@ public record Tuning(
         return new Tuning(ordering, follower, client, other);
     }
 
-    private static OrderingSettings withSegments(OrderingSettings usual, int segmentBytes) {
-        return new OrderingSettings(
-                usual.blockInterval(),
-                usual.idleInterval(),
-                usual.heartbeatInterval(),
-                usual.tick(),
-                usual.baseTimeout(),
-                usual.maxTimeout(),
-                usual.coldAllowance(),
-                segmentBytes);
+    /// For a story about one leader, which then keeps its turn unless it is deposed.
+    public Tuning withoutTurns() {
+        return with(Span.TURN, Duration.ofMillis(ordering.timing().millis(Span.VIEW)));
+    }
+
+    public Tuning with(Span span, Duration value) {
+        return with(ordering.with(span, value));
     }
 }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
+import meridian.replica.timing.Timing;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -16,7 +17,7 @@ class ColdStartTest {
 
     private final Consortium consortium = Simulation.withSeed(1)
             .cores(7)
-            .tuned(tuning -> tuning.with(tuning.ordering().forColdStart()))
+            .tuned(tuning -> tuning.with(tuning.ordering().with(Timing.DEFAULT)))
             .start();
 
     @Test

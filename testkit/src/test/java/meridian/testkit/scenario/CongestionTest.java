@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.act.Change;
@@ -21,6 +22,7 @@ import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.Doubt;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -33,6 +35,7 @@ import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
+import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
 
 /// One bank keeps over a megabyte in flight, which excuses much but not everything. COMMITs travel slowly
@@ -44,7 +47,7 @@ class CongestionTest {
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
 
     private final Consortium consortium =
-            Simulation.withSeed(1).sites(4).banks(3).start();
+            Simulation.withSeed(1).sites(4).banks(3).tuned(Tuning::withoutTurns).start();
     private final SimNode leader = consortium.leader();
     private final RogueGateway giant = consortium.turnRogue(consortium.bank(2));
     private ChainHead head = consortium.chain().headOf(giant.bank());
@@ -120,6 +123,8 @@ class CongestionTest {
 
         padder.padding = Stream.generate(this::nextBatch).limit(4).toList();
         consortium.within(ofMillis(300)).await("another leader", () -> consortium.view() > 1);
+        consortium.runFor(ofMillis(200));
+        assertEquals(Map.of(Doubt.PADDING, 1L), Plots.viewChanges(consortium.leader()));
     }
 
     /// The leader hears of each finalization late, so it goes on ordering what the voters know to be void.

@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -8,6 +9,7 @@ import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Message;
@@ -17,7 +19,7 @@ import meridian.testkit.adversary.Hands;
 import org.jspecify.annotations.Nullable;
 
 /// A leader that carries on from its first proposal by hand. Its replica never learns of that chain, so nothing else
-/// that the replica sends may leave, but for heartbeats that doubt nobody.
+/// that the replica sends may leave, but for beats, and heartbeats that doubt nobody.
 abstract class HandLeader implements Adversary {
     private final Duration interval;
     private @Nullable Proposal last;
@@ -34,8 +36,10 @@ abstract class HandLeader implements Adversary {
         if (message instanceof Proposal first && last == null) {
             last = first;
             Plots.tellMembers(first, hands);
+            hands.every(ofMillis(10), () -> Plots.tellMembers(new Beat(), hands));
             hands.every(interval, () -> last = step(requireNonNull(last), hands));
         }
+        if (message instanceof Beat) hands.send(to, message);
         if (message instanceof Heartbeat heartbeat && !heartbeat.suspects()) hands.send(to, message);
     }
 

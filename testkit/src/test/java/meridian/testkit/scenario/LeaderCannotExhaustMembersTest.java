@@ -3,13 +3,13 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
@@ -20,12 +20,14 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
 import meridian.protocol.wire.Bytes;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// A lying leader can fill neither the members' heaps nor their disks.
 class LeaderCannotExhaustMembersTest {
     private final Consortium consortium =
-            Simulation.withSeed(1).cores(4).banks(2).start();
+            Simulation.withSeed(1).cores(4).banks(2).tuned(Tuning::withoutTurns).start();
     private final SimNode liar = consortium.leader();
     private final SimNode honest = consortium.voters().getFirst();
 
@@ -50,7 +52,7 @@ class LeaderCannotExhaustMembersTest {
 
         consortium.runFor(ofSeconds(3));
 
-        assertNotEquals(liar, consortium.leader());
+        assertEquals(Map.of(Doubt.PADDING, 1L), Plots.viewChanges(honest));
         assertTrue(logBytes() - before < 4 << 20, () -> "the log grew by " + (logBytes() - before));
     }
 

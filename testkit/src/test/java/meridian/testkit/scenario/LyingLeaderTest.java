@@ -34,12 +34,17 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
+import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
 
 /// Leaders that do harm without signing anything that proves it.
 class LyingLeaderTest {
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(7).sites(4).banks(3).start();
+    private final Consortium consortium = Simulation.withSeed(1)
+            .cores(7)
+            .sites(4)
+            .banks(3)
+            .tuned(Tuning::withoutTurns)
+            .start();
     private final SimNode liar = consortium.leader();
 
     @Test

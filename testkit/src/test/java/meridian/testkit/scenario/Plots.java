@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import meridian.protocol.act.Change;
@@ -12,6 +13,7 @@ import meridian.protocol.act.Proposal;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.vote.Statement;
@@ -57,6 +59,11 @@ final class Plots {
         consortium.await(
                 "it takes effect",
                 () -> SwapTest.acts(consortium).stream().anyMatch(deed -> deed.startsWith(change.describe())));
+    }
+
+    /// Why views have ended so far, as one member counts them.
+    static Map<Doubt, Long> viewChanges(SimNode member) {
+        return member.replica().orderingReport().viewChanges();
     }
 
     static void tellMembers(Message message, Hands hands) {

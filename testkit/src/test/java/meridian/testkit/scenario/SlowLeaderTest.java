@@ -39,10 +39,11 @@ class SlowLeaderTest {
             .cores(7)
             .sites(4)
             .banks(3)
-            .tuned(tuning -> tuning.with(tuning.client()
-                    .withWindowBatches(16)
-                    .withMaxBatchOperations(50)
-                    .withMaxQueuedOperations(500)))
+            .tuned(tuning -> tuning.withoutTurns()
+                    .with(tuning.client()
+                            .withWindowBatches(16)
+                            .withMaxBatchOperations(50)
+                            .withMaxQueuedOperations(500)))
             .start();
     private final SimBank small = consortium.bank(1);
     private final Traffic traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS)
@@ -178,7 +179,8 @@ class SlowLeaderTest {
         assertTrue(wait.toNanos() <= timesCalm * calm.toNanos(), "the p99 is " + wait + ", and was " + calm);
     }
 
-    /// The small bank's, for what it sends in the span. It runs on for half a second, so that all of that is answered.
+    /// The small bank's, for what it sends in the span. It runs on for half a second, so that all of that is
+    /// answered.
     private Duration p99OfTheNext(Duration span) {
         Duration from = consortium.now();
         consortium.runFor(span.plus(WINDOW.dividedBy(4)));

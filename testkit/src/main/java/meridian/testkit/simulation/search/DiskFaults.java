@@ -90,14 +90,15 @@ final class DiskFaults {
         doubts.end();
     }
 
-    /// A node whose journal is held up signs nothing meanwhile, and its image would not be old at all.
+    /// A node whose journal is held up signs nothing meanwhile, so its image would not be old at all. The first
+    /// vote to leave may be one that the image holds, and the last may never arrive.
     private static void letItSign(Consortium consortium, SimNode node) {
         var hasSigned = new AtomicBoolean();
         consortium.network().tap((machine, message) -> {
             if (machine.equals(node.name()) && message instanceof Voted) hasSigned.set(true);
         });
         consortium.runFor(SEVERAL_BLOCKS);
-        if (hasSigned.get()) return;
+        hasSigned.set(false);
         consortium.await(node + " to vote", hasSigned::get);
         consortium.runFor(SEVERAL_BLOCKS);
     }

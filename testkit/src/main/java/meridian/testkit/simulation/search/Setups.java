@@ -6,10 +6,12 @@ import java.util.function.Function;
 import meridian.client.ClientSettings;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
-import meridian.replica.consensus.OrderingSettings;
 import meridian.replica.follower.FollowerSettings;
+import meridian.replica.seat.OrderingSettings;
 import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -35,7 +37,10 @@ final class Setups {
                 .banks(2 + dice.nextInt(2) + extraBanks)
                 .sites(1 + dice.nextInt(4))
                 .located(locations(new Dice(~seed)))
-                .tuned(tuning -> tuning.with(startsCold ? ordering(dice).forColdStart() : ordering(dice))
+                .tuned(tuning -> tuning.with(
+                                startsCold
+                                        ? ordering(dice).with(Span.COLD_ALLOWANCE, Duration.ofMillis(500))
+                                        : ordering(dice))
                         .with(client(dice)))
                 .parameter(Parameter.SILENCE_MILLIS, dice.scale(500, 6000))
                 .parameter(Parameter.ABSENCE_MILLIS, dice.scale(1000, 20_000))
@@ -60,16 +65,12 @@ final class Setups {
     }
 
     private static OrderingSettings ordering(Dice dice) {
-        OrderingSettings usual = OrderingSettings.DEFAULT;
-        return new OrderingSettings(
-                usual.blockInterval(),
-                usual.idleInterval(),
-                usual.heartbeatInterval(),
-                usual.tick(),
-                dice.chance(0.2) ? Duration.ofMillis(5) : usual.baseTimeout(),
-                usual.maxTimeout(),
-                usual.coldAllowance(),
-                (int) dice.scale(4 << 10, 64 << 10));
+        Timing timing = Tuning.SMALL.ordering().timing();
+        if (dice.chance(0.2)) timing = timing.with(Span.BASE_TIMEOUT, Duration.ofMillis(5));
+        var settings = new OrderingSettings(timing, (int) dice.scale(4 << 10, 64 << 10));
+        // The size of a segment is as good as another draw, and leaves the rest of an old seed's consortium as it
+        // was.
+        return settings.journalSegmentBytes() % 3 == 0 ? settings.with(Span.TURN, Duration.ofMillis(320)) : settings;
     }
 
     private static ClientSettings client(Dice dice) {
@@ -79,7 +80,8 @@ final class Setups {
                 .withMaxQueuedOperations((int) dice.scale(50, 10_000));
     }
 
-    /// Nodes differ in all but the heights of their snapshots, since no result may depend on how a node stores things.
+    /// Nodes differ in all but the heights of their snapshots, since no result may depend on how a node stores
+    /// things.
     private static FollowerSettings follower(Dice dice, long snapshotWork, boolean prunes) {
         int segmentBytes = (int) dice.scale(8 << 10, 128 << 10);
         Retention retention =

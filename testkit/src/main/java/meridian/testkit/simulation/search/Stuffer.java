@@ -71,9 +71,10 @@ public final class Stuffer implements Adversary {
         }
         Stuffed parent = replacements.get(real.parent());
         List<Hash> order = dice.chance(0.2) ? listed.reversed() : listed;
+        BlockHeader beside = real.with(real.timeMillis(), order, carried);
         BlockHeader header = parent == null || real.descent().beginsView()
-                ? real.with(real.timeMillis(), order, carried)
-                : ChainEnd.at(parent.header).child(real.timeMillis(), order, carried);
+                ? beside
+                : ChainEnd.at(parent.header).childLike(beside);
         return new Stuffed(header, extra);
     }
 

@@ -1,6 +1,5 @@
-package meridian.replica.consensus;
+package meridian.replica.seat;
 
-import java.time.Duration;
 import java.util.List;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
@@ -85,10 +84,10 @@ public final class Seat {
         loop.after(delayNanos, whileSeated(task));
     }
 
-    public void every(Duration pause, Runnable task) {
-        after(pause.toNanos(), () -> {
+    public void every(long pauseNanos, Runnable task) {
+        after(pauseNanos, () -> {
             task.run();
-            every(pause, task);
+            every(pauseNanos, task);
         });
     }
 

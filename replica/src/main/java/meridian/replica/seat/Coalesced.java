@@ -1,4 +1,4 @@
-package meridian.replica.consensus;
+package meridian.replica.seat;
 
 /// A task whose cost grows with the backlog, so it must not run once for each waiting message. However often it is
 /// requested, it runs once, behind whatever is already in the mailbox.

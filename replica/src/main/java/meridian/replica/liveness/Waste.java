@@ -1,4 +1,4 @@
-package meridian.replica.consensus;
+package meridian.replica.liveness;
 
 import java.util.List;
 import meridian.protocol.chain.Block;
@@ -11,6 +11,12 @@ import meridian.protocol.proof.BatchResult;
 public record Waste(long spentBytes, long revokedBytes) {
     /// An act costs signature checks, so even the smallest counts for this much.
     private static final int LEAST_ACT_BYTES = 1024;
+
+    /// An honest leader orders batches under a revoked key until it has executed the revocation, and a bank can
+    /// time that as it likes. So those do not count just after a change to the banks.
+    public long bytes(boolean banksJustChanged) {
+        return spentBytes + (banksJustChanged ? 0 : revokedBytes);
+    }
 
     public static Waste of(Block block, List<BatchResult> results, int enactedActs) {
         int refusedActs = block.header().acts().size() - enactedActs;

@@ -1,35 +1,38 @@
-package meridian.replica.consensus;
+package meridian.replica.flow;
 
+import java.util.List;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Block;
 
 /// What is ordered but not yet certified, in all and for each bank.
-final class InFlight {
+public final class InFlight {
     /// A leader may always have this much in flight, and every bank has a right to its even share of it.
     static final int ASSURED_BYTES = 1 << 20;
 
     private final long[] bytesByBank;
     private long bytes;
 
-    InFlight(int banks) {
+    public InFlight(int banks, List<Block> blocks) {
         bytesByBank = new long[banks];
+        blocks.forEach(block -> block.batches().forEach(this::add));
     }
 
-    void add(Batch batch) {
+    private void add(Batch batch) {
         bytes += batch.sizeBytes();
         if (batch.bank() < bytesByBank.length) bytesByBank[batch.bank()] += batch.sizeBytes();
     }
 
-    long bytes() {
+    public long bytes() {
         return bytes;
     }
 
     /// How much more of this bank's the leader has to order at once, however much else is waiting.
-    long assuredBytes(int bank) {
+    public long assuredBytes(int bank) {
         return shareBytes() - bytesByBank[bank];
     }
 
     /// Whether the batch is assured even to a leader that has seen fewer certificates than this node.
-    boolean isClearlyAssured(Batch batch) {
+    public boolean isClearlyAssured(Batch batch) {
         return batch.sizeBytes() <= assuredBytes(batch.bank()) - shareBytes() / 2;
     }
 

@@ -1,4 +1,4 @@
-package meridian.replica.pool;
+package meridian.replica.flow;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,17 +12,20 @@ import java.util.function.IntToLongFunction;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
+import meridian.replica.pool.BatchPool;
+import meridian.replica.pool.Heads;
+import meridian.replica.pool.Pooled;
 
 /// Fills blocks so that banks share their bytes equally, by start-time fair queueing. A bank that sends little is
 /// always at the front, however much the others have waiting.
 public final class FairSelector {
     /// May hold a bank's next batch back for now.
     public interface Gate {
-        boolean lets(Pooled pooled, Taken taken);
+        boolean lets(Batch batch, int takenOfItsBank);
     }
 
     /// What one bank has in the block so far.
-    public record Taken(int batches, int bytes) {
+    private record Taken(int batches, int bytes) {
         private static final Taken NOTHING = new Taken(0, 0);
 
         private Taken and(Batch batch) {
@@ -58,7 +61,7 @@ public final class FairSelector {
             Taken taken = next.taken().and(batch);
             boolean assured = taken.bytes() <= assuredBytes.applyAsLong(batch.bank());
             if (!(inBudget || assured) || bytes + batch.sizeBytes() > Limits.BLOCK_BYTES) continue;
-            if (!gate.lets(next.pooled(), next.taken())) continue;
+            if (!gate.lets(batch, next.taken().batches())) continue;
             selected.add(batch);
             bytes += batch.sizeBytes();
             if (inBudget) turn = next.turn();

@@ -1,0 +1,112 @@
+package meridian.replica.liveness;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.Doubt;
+import meridian.replica.availability.AvailabilityGate;
+import meridian.replica.flow.InFlight;
+import meridian.replica.flow.Load;
+import meridian.replica.pool.BatchPool;
+import meridian.replica.pool.Heads;
+import meridian.replica.pool.Pooled;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
+
+/// What one turn's leader owes, and by when: a final block, each bank's next batches, and the end of its turn. The last
+/// bounds whatever the others miss, such as a withheld act, a rationed bank or a clock that is held back.
+public final class Obligations {
+    private static final int TOLERATED_WASTE_BYTES = 256 << 10;
+
+    /// The leader's chain as a voter holds it.
+    ///
+    /// @param heads after the last of its blocks that is whole here
+    /// @param asOfNanos the moment up to which the leader's blocks are all accounted for in `heads`
+    public record Chain(Heads heads, InFlight inFlight, long asOfNanos) {}
+
+    /// The batches to hand to the leader, in case their bank left it out, and whether it has withheld any.
+    public record Verdict(List<Batch> relay, boolean withheld) {}
+
+    /// As many of a bank's batches as any leader can put in one block.
+    private record Claim(Set<Hash> batches, long sinceNanos, boolean relayed) {}
+
+    private final Timing timing;
+    private final Timeouts timeouts;
+    private final Load load;
+    private final long startedNanos;
+    private final Map<Integer, Claim> claims = new HashMap<>();
+    private long awaitedHeight;
+    private long awaitedSinceNanos;
+    private long wasteBytes;
+
+    /// @param quietNanos how long the leader may take over its first block, beyond the timeout
+    public Obligations(Timing timing, Timeouts timeouts, Load load, long finalHeight, long quietNanos, long nowNanos) {
+        this.timing = timing;
+        this.timeouts = timeouts;
+        this.load = load;
+        this.startedNanos = nowNanos;
+        this.awaitedHeight = finalHeight + 1;
+        this.awaitedSinceNanos = nowNanos + quietNanos;
+    }
+
+    /// One block at a time is timed: the newest that the leader has proposed, or else the next that it owes.
+    public void progressed(long finalHeight, long proposedHeight, long proposedNanos, long nowNanos) {
+        if (finalHeight >= awaitedHeight) {
+            awaitedHeight = Math.max(finalHeight + 1, proposedHeight);
+            awaitedSinceNanos = nowNanos + timing.nanos(Span.IDLE_INTERVAL);
+        }
+        if (proposedHeight >= awaitedHeight && proposedNanos - awaitedSinceNanos < 0) awaitedSinceNanos = proposedNanos;
+    }
+
+    public void wasted(long bytes) {
+        wasteBytes += bytes;
+    }
+
+    public Doubt overdue(long nowNanos) {
+        long timeoutNanos = timeouts.blockNanos(nowNanos);
+        if (nowNanos - awaitedSinceNanos > timeoutNanos) return Doubt.STALLED;
+        if (nowNanos - startedNanos > timing.nanos(Span.TURN) + timing.nanos(Span.IDLE_INTERVAL) + timeoutNanos)
+            return Doubt.OUT_OF_TURN;
+        return wasteBytes > TOLERATED_WASTE_BYTES ? Doubt.PADDING : Doubt.NONE;
+    }
+
+    /// Times the leader and never a bank: it is blamed only for a batch that is next in its chain and that this
+    /// node has handed over in person. Under congestion it owes each bank only its assured share, and has longer.
+    public Verdict claim(BatchPool pool, Chain chain, long nowNanos) {
+        boolean congested = load.isCongested(nowNanos);
+        long timeoutNanos = timeouts.answerNanos(nowNanos);
+        var relay = new ArrayList<Batch>();
+        boolean withheld = false;
+        for (int bank = 0; bank < chain.heads().byBank().size(); bank++) {
+            ChainHead head = chain.heads().of(bank);
+            Pooled next = pool.next(bank, head);
+            Claim claim = claims.get(bank);
+            if (next == null || (congested && !chain.inFlight().isClearlyAssured(next.batch()))) {
+                claims.remove(bank);
+            } else if (claim == null || !claim.batches().contains(next.batch().hash())) {
+                claims.put(bank, claimOn(pool, bank, head, nowNanos));
+            } else if (claim.relayed()) {
+                withheld |= chain.asOfNanos() - claim.sinceNanos() > (congested ? 2 * timeoutNanos : timeoutNanos / 2);
+            } else if (chain.asOfNanos() - claim.sinceNanos() > timeoutNanos / 3) {
+                pool.backlog(bank, head, BatchPool.RELAY_BATCHES, BatchPool.RELAY_BYTES)
+                        .forEach(pooled -> relay.add(pooled.batch()));
+                claims.put(bank, new Claim(claim.batches(), nowNanos, true));
+            }
+        }
+        return new Verdict(relay, withheld);
+    }
+
+    private Claim claimOn(BatchPool pool, int bank, ChainHead head, long nowNanos) {
+        List<Pooled> owed =
+                pool.backlog(bank, head, AvailabilityGate.ALLOWED_BATCHES, AvailabilityGate.SENT_AHEAD_BYTES);
+        long sinceNanos = Math.max(owed.getFirst().arrivedNanos(), nowNanos - timing.nanos(Span.TICK));
+        return new Claim(
+                owed.stream().map(pooled -> pooled.batch().hash()).collect(Collectors.toSet()), sinceNanos, false);
+    }
+}

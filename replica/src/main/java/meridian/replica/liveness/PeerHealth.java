@@ -1,0 +1,160 @@
+package meridian.replica.liveness;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
+import org.jspecify.annotations.Nullable;
+
+/// What this node has lately seen of the other members: whether they answer, and how quickly. It outlives epochs.
+public final class PeerHealth {
+    private static final int SAMPLES = 7;
+
+    /// Another member, as this node sees it.
+    ///
+    /// @param certifiedHeight what it last claimed
+    /// @param clockOffsetMillis how far its clock is ahead of this node's
+    public record Report(
+            String name,
+            boolean connected,
+            long silentNanos,
+            long roundTripNanos,
+            long certifiedHeight,
+            long clockOffsetMillis) {}
+
+    private static final class Contact {
+        final Deque<Long> roundTrips = new ArrayDeque<>();
+        long roundTripNanos;
+        long clockOffsetMillis;
+        long heardNanos;
+        boolean disconnected;
+
+        @Nullable
+        Heartbeat heartbeat;
+
+        long heartbeatNanos;
+
+        @Nullable
+        Long demotedNanos;
+    }
+
+    private final Timing timing;
+    private final Map<Peer.Node, Contact> contacts = new HashMap<>();
+
+    public PeerHealth(Timing timing) {
+        this.timing = timing;
+    }
+
+    /// Starts the clock on those of these peers that are new, and forgets all others.
+    public void watch(List<Peer.Node> peers, long nowNanos) {
+        contacts.keySet().retainAll(peers);
+        for (var peer : peers) {
+            if (contacts.putIfAbsent(peer, new Contact()) == null) contact(peer).heardNanos = nowNanos;
+        }
+    }
+
+    /// A message came at this moment, which is given by both of this node's clocks.
+    public void heard(Peer.Node peer, ConsensusMessage message, long arrivedNanos, long arrivedMillis) {
+        Contact contact = contacts.get(peer);
+        if (contact == null) return;
+        contact.heardNanos = arrivedNanos;
+        contact.disconnected = false;
+        if (!(message instanceof Heartbeat heartbeat)) return;
+        contact.heartbeat = heartbeat;
+        contact.heartbeatNanos = arrivedNanos;
+        contact.clockOffsetMillis = heartbeat.wallMillis() - arrivedMillis + contact.roundTripNanos / 2 / 1_000_000;
+        long roundTripNanos = arrivedNanos - heartbeat.echoNanos();
+        if (heartbeat.echoNanos() == 0 || roundTripNanos < 0) return;
+        contact.roundTrips.add(Math.min(roundTripNanos, timing.nanos(Span.MAX_TIMEOUT)));
+        if (contact.roundTrips.size() > SAMPLES) contact.roundTrips.removeFirst();
+        contact.roundTripNanos = contact.roundTrips.stream().sorted().toList().get(contact.roundTrips.size() / 2);
+    }
+
+    public void disconnected(Peer.Node peer) {
+        if (contacts.containsKey(peer)) contact(peer).disconnected = true;
+    }
+
+    /// Its turn has ended in a view change.
+    public void demote(Peer.Node peer, long nowNanos) {
+        if (contacts.containsKey(peer)) contact(peer).demotedNanos = nowNanos;
+    }
+
+    public boolean isDemoted(Peer.Node peer, long nowNanos) {
+        Long sinceNanos = contact(peer).demotedNanos;
+        return sinceNanos != null && nowNanos - sinceNanos < timing.nanos(Span.DEMOTION);
+    }
+
+    public long roundTripNanos(Peer.Node peer) {
+        return contact(peer).roundTripNanos;
+    }
+
+    /// Whether its connection has closed, or its heartbeat is overdue by more than the timeout.
+    public boolean isGone(Peer.Node peer, long timeoutNanos, long nowNanos) {
+        Contact contact = contact(peer);
+        return contact.disconnected
+                || nowNanos - contact.heardNanos > timing.nanos(Span.HEARTBEAT_INTERVAL) + timeoutNanos;
+    }
+
+    /// The round trip to the slowest member of the quickest quorum. Liars can stretch it only while the quorum
+    /// needs them.
+    public long quorumRoundTripNanos(int quorum, long nowNanos) {
+        long[] sorted = lively(nowNanos)
+                .mapToLong(contact -> contact.roundTripNanos)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? 0 : sorted[Math.clamp(quorum - 2L, 0, sorted.length - 1)];
+    }
+
+    /// How far this node must hold a block's time back, so that this many of the members that it hears accept it.
+    public long holdBackMillis(int members, long nowNanos) {
+        long[] offsets = LongStream.concat(
+                        LongStream.of(0), lively(nowNanos).mapToLong(contact -> contact.clockOffsetMillis))
+                .sorted()
+                .toArray();
+        return Math.max(0, -offsets[Math.max(0, offsets.length - members)] - Limits.CLOCK_LEAD_MILLIS / 2);
+    }
+
+    /// The peer's last heartbeat, unless a doubt in it would have lapsed.
+    public @Nullable Heartbeat heartbeat(Peer.Node peer, long nowNanos) {
+        Contact contact = contact(peer);
+        return nowNanos - contact.heartbeatNanos < timing.nanos(Span.DOUBT) ? contact.heartbeat : null;
+    }
+
+    /// What to send back so that the peer can work out the round trip.
+    public long echoNanos(Peer.Node peer, long nowNanos) {
+        Contact contact = contact(peer);
+        return contact.heartbeat == null ? 0 : contact.heartbeat.sentNanos() + nowNanos - contact.heartbeatNanos;
+    }
+
+    public Report report(Peer.Node peer, long nowNanos) {
+        Contact contact = contact(peer);
+        long height = contact.heartbeat == null ? 0 : contact.heartbeat.certifiedHeight();
+        return new Report(
+                peer.name(),
+                !contact.disconnected,
+                nowNanos - contact.heardNanos,
+                contact.roundTripNanos,
+                height,
+                contact.clockOffsetMillis);
+    }
+
+    private Stream<Contact> lively(long nowNanos) {
+        return contacts.values().stream()
+                .filter(contact -> !contact.roundTrips.isEmpty() && !contact.disconnected)
+                .filter(contact -> nowNanos - contact.heardNanos < timing.nanos(Span.MAX_TIMEOUT));
+    }
+
+    private Contact contact(Peer.Node peer) {
+        return Objects.requireNonNull(contacts.get(peer), "the peer is not watched");
+    }
+}

@@ -1,0 +1,78 @@
+package meridian.replica.liveness;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import meridian.replica.flow.Load;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
+
+/// How long a leader is waited for. That follows the measured network and disk, doubles while views keep failing, and
+/// has a cap, so that service resumes promptly however long an outage was. It outlives epochs.
+public final class Timeouts {
+    private static final int MAX_DOUBLINGS = 10;
+
+    private final Timing timing;
+    private final Load load;
+    private final Deque<Long> changesNanos = new ArrayDeque<>();
+    private int faults;
+    private int viewsSinceFinalization;
+    private long roundTripNanos;
+
+    public Timeouts(Timing timing, Load load) {
+        this.timing = timing;
+        this.load = load;
+    }
+
+    public void measured(int committeeFaults, long quorumRoundTripNanos, long nowNanos) {
+        faults = committeeFaults;
+        roundTripNanos = quorumRoundTripNanos;
+        changesNanos.removeIf(changed -> nowNanos - changed > timing.nanos(Span.MEMORY));
+    }
+
+    public void viewChanged(long nowNanos) {
+        viewsSinceFinalization = Math.min(viewsSinceFinalization + 1, faults + MAX_DOUBLINGS);
+        changesNanos.add(nowNanos);
+        if (changesNanos.size() > faults + MAX_DOUBLINGS) changesNanos.removeFirst();
+    }
+
+    public void finalized() {
+        viewsSinceFinalization = 0;
+    }
+
+    /// How many whole views in a row have finalized nothing.
+    public int failedViews() {
+        return Math.max(0, viewsSinceFinalization - 1);
+    }
+
+    public long roundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /// The longest that a prompt leader takes over one step: from a batch to its proposal, or from there to a
+    /// notarization. The detour through the leader is at most one round trip.
+    public long promptNanos(long nowNanos) {
+        long spacingNanos = 2 * (timing.nanos(Span.BLOCK_INTERVAL) + load.syncNanos());
+        return allowing(roundTripNanos + spacingNanos + timing.nanos(Span.JITTER), nowNanos);
+    }
+
+    /// After this long, an answer from the leader is overdue.
+    public long answerNanos(long nowNanos) {
+        return allowing(measuredNanos(), nowNanos);
+    }
+
+    /// After this long, a block should have been final.
+    long blockNanos(long nowNanos) {
+        long nanos = measuredNanos();
+        return allowing(load.isCongested(nowNanos) ? Math.max(nanos, timing.nanos(Span.MAX_TIMEOUT)) : nanos, nowNanos);
+    }
+
+    private long measuredNanos() {
+        return timing.nanos(Span.BASE_TIMEOUT) + 2 * roundTripNanos + 4 * load.syncNanos();
+    }
+
+    /// The first f changes are free, since f bad leaders in a row say nothing about the network.
+    private long allowing(long nanos, long nowNanos) {
+        int doublings = Math.max(0, Math.max(viewsSinceFinalization, changesNanos.size()) - faults);
+        return Math.max(nanos, Math.min(nanos << doublings, timing.nanos(Span.MAX_TIMEOUT))) + load.lagNanos(nowNanos);
+    }
+}

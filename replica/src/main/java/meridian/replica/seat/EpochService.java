@@ -1,0 +1,310 @@
+package meridian.replica.seat;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.CommitCertified;
+import meridian.protocol.message.ConsensusMessage.Committed;
+import meridian.protocol.message.ConsensusMessage.FoundBlock;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Holding;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.WantBatches;
+import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.protocol.proof.BatchProof;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Vote;
+import meridian.replica.consensus.BlockTree;
+import meridian.replica.consensus.Consensus;
+import meridian.replica.consensus.Link;
+import meridian.replica.consensus.Path;
+import meridian.replica.consensus.Surroundings;
+import meridian.replica.flow.Pace;
+import meridian.replica.liveness.Waste;
+import meridian.replica.signing.Decision;
+import meridian.replica.signing.SigningGuard;
+import meridian.replica.timing.Span;
+import org.jspecify.annotations.Nullable;
+
+/// This node's service in one epoch's committee. It joins the voting mechanism to the parts that drive it, and holds
+/// the one table of which message goes where.
+final class EpochService {
+    private final Seat seat;
+    private final SigningGuard guard;
+    private final NodeState node;
+    private final Execution execution;
+    private final ResultFeed feed;
+    private final BlockTree tree;
+    private final Consensus consensus;
+    private final Pace pace;
+    private final Heartbeats heartbeats;
+    private final LeaderWatch watch;
+    private final Proposer proposer;
+    private final Fetcher fetcher;
+    private final Certifier certifier;
+    private final Coalesced advancing;
+
+    /// An earlier life may have signed any result up to here.
+    private final long signableBefore;
+
+    /// When each block that is with execution was handed to it, by height.
+    private final NavigableMap<Long, Long> decidedNanos = new TreeMap<>();
+    private @Nullable Long keysChangedNanos;
+    private long tickedNanos;
+    private boolean hasUnreadProposal;
+
+    /// Everything up to `standing` is certified.
+    EpochService(
+            Seat seat, SigningGuard guard, NodeState node, Execution execution, ResultFeed feed, Standing standing) {
+        this.seat = seat;
+        this.guard = guard;
+        this.node = node;
+        this.execution = execution;
+        this.feed = feed;
+        node.health().watch(seat.others(), seat.now());
+        Decision decided = guard.decided();
+        signableBefore = decided == null ? 0 : decided.height();
+        tellReach(standing.commit());
+        tree = new BlockTree(node.batches(), standing.asRoot(), node.timing().millis(Span.FAR_BEHIND));
+        consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, new Around());
+        pace = new Pace(node.timing());
+        heartbeats = new Heartbeats(seat, node, consensus, tree, guard, pace);
+        watch = new LeaderWatch(seat, node, consensus, tree, heartbeats);
+        proposer = new Proposer(seat, node, consensus, tree, pace, heartbeats::successor);
+        fetcher = new Fetcher(seat, node, consensus, tree);
+        certifier = new Certifier(
+                seat, guard, standing.height(), node.timing().nanos(Span.RESEND_INTERVAL), this::gathered);
+        advancing = new Coalesced(seat, this::advanceNow);
+    }
+
+    /// Starts voting, given the blocks that this key had backed before a restart.
+    void start(List<Block> journaled) {
+        measure(0);
+        consensus.start(journaled);
+        heartbeats.resend();
+        seat.every(node.timing().nanos(Span.TICK), this::tick);
+        seat.every(node.timing().nanos(Span.HEARTBEAT_INTERVAL), heartbeats::resend);
+        seat.every(node.timing().nanos(Span.RESEND_INTERVAL), () -> {
+            if (certifier.resendIfStalled()) consensus.shareFinalization();
+        });
+    }
+
+    Seat seat() {
+        return seat;
+    }
+
+    boolean uses(@Nullable SigningGuard other) {
+        return guard.equals(other);
+    }
+
+    boolean isFarBehind() {
+        return tree.isFarBehind();
+    }
+
+    /// A message of this epoch, or of none.
+    void receive(Peer.Node from, ConsensusMessage message, long arrivedNanos) {
+        int member = seat.committee().seatOf(from.name());
+        if (member == Committee.NO_SEAT || member == seat.index()) return;
+        if (message instanceof Proposal) node.arrivals().collect();
+        switch (message) {
+            case Committed(var commit) when commit.seat() == member -> certifier.count(commit, false);
+            case CommitCertified(var certificate) -> certifier.receive(certificate);
+            case Heartbeat heartbeat -> {
+                heartbeats.heard(member, heartbeat, arrivedNanos);
+                certifier.remind(member, heartbeat);
+            }
+            case Holding holding -> proposer.holds(member, holding);
+            case WantBlock(var block) -> fetcher.lendBlock(member, block);
+            case WantBatches request -> proposer.fetched(fetcher.lendBatches(member, request), member);
+            case FoundBlock found -> fetcher.found(found, arrivedNanos);
+            default -> consensus.receive(member, message, arrivedNanos);
+        }
+        watch.heard(member, message, arrivedNanos);
+    }
+
+    /// A batch with a valid signature has arrived, from its bank or from a member.
+    void arrived(Batch batch) {
+        tree.supply(batch);
+    }
+
+    /// A member has sent a batch, which the pool may have no use for. So the blocks that came before it are looked
+    /// at first. Returns whether this node leads and is waiting for exactly that batch.
+    boolean relayed(Batch batch) {
+        if (hasUnreadProposal) advanceNow();
+        return proposer.awaits(batch);
+    }
+
+    /// Something is known of a member that may be the leader.
+    void judgeLeader() {
+        watch.judge();
+    }
+
+    /// Does, soon, whatever the batches that have arrived make possible.
+    void advance() {
+        advancing.request();
+    }
+
+    private void advanceNow() {
+        hasUnreadProposal = false;
+        node.arrivals().collect();
+        consensus.advance();
+        Link newest = consensus.newest();
+        if (newest != null) node.load().inFlight(tree.uncertifiedBytes(newest.hash()), seat.now());
+        watch.advance();
+        proposer.wake();
+    }
+
+    private void tick() {
+        measure(seat.now() - tickedNanos - node.timing().nanos(Span.TICK));
+        advanceNow();
+        fetcher.tick();
+        watch.tick();
+    }
+
+    private void measure(long lateNanos) {
+        tickedNanos = seat.now();
+        Committee committee = seat.committee();
+        node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
+        node.load().synced(guard.syncNanos());
+        node.timeouts()
+                .measured(
+                        committee.faults(),
+                        node.health().quorumRoundTripNanos(committee.quorum(), tickedNanos),
+                        tickedNanos);
+    }
+
+    void restored(Standing standing) {
+        consensus.restored(standing.asRoot());
+    }
+
+    void executed(Standing standing, BlockHeader block, Waste waste, Supplier<List<BatchProof>> results) {
+        Commit commit = standing.commit();
+        if (commit.epoch() != seat.epoch()) return;
+        long nowNanos = seat.now();
+        Long sinceNanos = decidedNanos.get(commit.height());
+        if (sinceNanos != null) node.load().executed(nowNanos - sinceNanos);
+        decidedNanos.headMap(commit.height(), true).clear();
+        if (!standing.roster().banks().equals(tree.root().roster().banks())) keysChangedNanos = nowNanos;
+        consensus.executed(standing.asRoot(), block);
+        heartbeats.executed(block);
+        watch.executed(
+                block,
+                waste.bytes(keysChangedNanos != null
+                        && nowNanos - keysChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
+        tellReach(commit);
+        if (consensus.hasDecided(commit.block())) certifier.sign(commit, signed -> feed.push(signed, results));
+    }
+
+    private void tellReach(Commit executed) {
+        if (executed.epoch() == seat.epoch() && executed.endsEpoch()) feed.reached(seat.epoch() + 1, executed.height());
+        else if (executed.height() >= signableBefore) feed.reached(seat.epoch(), executed.height());
+    }
+
+    private void gathered(Certificate<Commit> certificate) {
+        certified(certificate);
+        execution.certified(certificate);
+    }
+
+    void certified(Certificate<Commit> certificate) {
+        Commit commit = certificate.statement();
+        if (commit.epoch() != seat.epoch() || !certifier.advance(certificate)) return;
+        consensus.certified(commit);
+        // A gateway sends on as soon as it has a certificate. If the pool waited for this node's own execution, it
+        // would overflow while that lags, and as leader this node would starve the largest banks.
+        if (commit.height() > tree.root().height())
+            node.batches().ordered(tree.pathTo(commit.block(), commit.height()).heads());
+        pace.certified(commit.height(), node.timeouts().roundTripNanos(), seat.now());
+        proposer.wake();
+        feed.certified(certificate);
+        if (commit.endsEpoch()) seat.broadcast(new CommitCertified(certificate));
+    }
+
+    OrderingReport.TermReport report() {
+        return new OrderingReport.TermReport(
+                seat.epoch(),
+                consensus.view(),
+                seat.peer(consensus.leader()).name(),
+                certifier.height(),
+                certifier.sinceCertificateNanos(),
+                node.timeouts().roundTripNanos(),
+                node.load().syncNanos(),
+                seat.others().stream()
+                        .map(peer -> node.health().report(peer, seat.now()))
+                        .toList());
+    }
+
+    private final class Around implements Surroundings {
+        @Override
+        public void broadcast(ConsensusMessage message) {
+            seat.broadcast(message);
+        }
+
+        @Override
+        public void post(Runnable task) {
+            seat.post(task);
+        }
+
+        @Override
+        public long wallMillis() {
+            return seat.wallMillis();
+        }
+
+        @Override
+        public void changed() {
+            advance();
+        }
+
+        @Override
+        public void lacks(Path path) {
+            fetcher.lacks(path);
+        }
+
+        @Override
+        public void enteredView() {
+            watch.enteredView();
+        }
+
+        @Override
+        public void proposed(Link link) {
+            hasUnreadProposal = true;
+            watch.proposed(link);
+        }
+
+        @Override
+        public void notarized(Vote vote) {
+            watch.notarized(vote);
+        }
+
+        @Override
+        public void finalized() {
+            node.timeouts().finalized();
+        }
+
+        @Override
+        public void execute(Block block) {
+            decidedNanos.put(block.height(), seat.now());
+            execution.finalized(block);
+        }
+
+        @Override
+        public void decisionDurable() {
+            seat.post(certifier::signWhatIsDecided);
+        }
+
+        @Override
+        public void caught(Misbehaviour proof) {
+            node.cheats().add(proof.culprit(seat.committee()).votingKey());
+            execution.accuse(proof);
+            watch.judge();
+        }
+    }
+}

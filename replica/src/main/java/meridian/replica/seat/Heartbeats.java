@@ -1,0 +1,149 @@
+package meridian.replica.seat;
+
+import java.util.Map;
+import java.util.TreeMap;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.Doubt;
+import meridian.replica.consensus.BlockTree;
+import meridian.replica.consensus.Consensus;
+import meridian.replica.flow.Pace;
+import meridian.replica.liveness.Turns;
+import meridian.replica.signing.SigningGuard;
+import meridian.replica.timing.Span;
+import org.jspecify.annotations.Nullable;
+
+/// This node's heartbeats, and what it makes of the others': who is there, and who should get no turn.
+final class Heartbeats {
+    private final Seat seat;
+    private final NodeState node;
+    private final Consensus consensus;
+    private final BlockTree tree;
+    private final SigningGuard guard;
+    private final Pace pace;
+    private final Turns turns;
+    private Doubt doubt = Doubt.NONE;
+    private long doubtView;
+    private @Nullable Long trailedNanos;
+
+    Heartbeats(Seat seat, NodeState node, Consensus consensus, BlockTree tree, SigningGuard guard, Pace pace) {
+        this.seat = seat;
+        this.node = node;
+        this.consensus = consensus;
+        this.tree = tree;
+        this.guard = guard;
+        this.pace = pace;
+        turns = new Turns(node.timing(), seat.committee());
+    }
+
+    /// Repeats, at a fixed rate, whatever a member needs to reach this view or to end it.
+    void resend() {
+        send();
+        consensus.resend();
+        ConsensusMessage proof = consensus.proofOfView();
+        latest().forEach((member, heartbeat) -> {
+            if (proof != null && heartbeat.view() < consensus.view()) seat.send(member, proof);
+        });
+    }
+
+    /// A doubt that is raised or withdrawn does not wait for the next heartbeat.
+    void say(Doubt own) {
+        boolean wasDoubting = doubt != Doubt.NONE && doubtView == consensus.view();
+        doubt = own;
+        doubtView = consensus.view();
+        if (wasDoubting != (own != Doubt.NONE)) send();
+    }
+
+    private void send() {
+        long nowNanos = seat.now();
+        long skips = 0;
+        for (int member = 0; member < seat.committee().size(); member++) {
+            if (shouldBeSkipped(member, nowNanos)) skips |= 1L << member;
+        }
+        turns.heard(seat.index(), skips, nowNanos);
+        for (int member = 0; member < seat.committee().size(); member++) {
+            if (member == seat.index()) continue;
+            seat.send(
+                    member,
+                    new Heartbeat(
+                            seat.epoch(),
+                            consensus.view(),
+                            doubt,
+                            skips,
+                            pace.windowBytes(),
+                            tree.certifiedHeight(),
+                            nowNanos,
+                            node.health().echoNanos(seat.peer(member), nowNanos),
+                            seat.wallMillis()));
+        }
+    }
+
+    private boolean shouldBeSkipped(int member, long nowNanos) {
+        if (member == seat.index()) {
+            boolean trails = trailedNanos != null
+                    && nowNanos - trailedNanos < node.timing().nanos(Span.DOUBT);
+            return !canLead()
+                    || trails
+                    || node.load().lagNanos(nowNanos) > node.timing().nanos(Span.SILENCE);
+        }
+        Heartbeat last = node.health().heartbeat(seat.peer(member), nowNanos);
+        return last == null
+                || last.epoch() != seat.epoch()
+                || (last.skips() >> member & 1) != 0
+                || isGone(member)
+                || node.health().roundTripNanos(seat.peer(member))
+                        > node.timeouts().promptNanos(nowNanos)
+                || node.health().isDemoted(seat.peer(member), nowNanos)
+                || node.cheats().contains(seat.committee().member(member).votingKey());
+    }
+
+    /// A block became final before it was whole here, so a turn of this node's would begin with a wait.
+    void trails() {
+        trailedNanos = seat.now();
+    }
+
+    void heard(int member, Heartbeat heartbeat, long arrivedNanos) {
+        turns.heard(member, heartbeat.skips(), arrivedNanos);
+    }
+
+    void executed(BlockHeader block) {
+        if (block.version() > 1) turns.led(block.descent().proposer());
+    }
+
+    int successor() {
+        return turns.successor(seat.index(), consensus.view(), member -> !isGone(member), seat.now());
+    }
+
+    boolean acceptsSuccessor(int leader, int successor) {
+        return turns.accepts(leader, successor, consensus.view(), seat.now());
+    }
+
+    void inheritWindow(int lastLeader) {
+        Heartbeat last = node.health().heartbeat(seat.peer(lastLeader), seat.now());
+        if (last != null) pace.inherit(last.windowBytes());
+    }
+
+    boolean canLead() {
+        return guard.mayLead() && !tree.isFarBehind();
+    }
+
+    /// One that has sent no heartbeat yet is still loading its state, and not merely cold.
+    boolean isGone(int member) {
+        long nowNanos = seat.now();
+        boolean beats = node.health().echoNanos(seat.peer(member), nowNanos) != 0;
+        long timeoutNanos =
+                node.timeouts().answerNanos(nowNanos) - (beats ? 0 : node.load().coldNanos(nowNanos));
+        return node.health().isGone(seat.peer(member), timeoutNanos, nowNanos);
+    }
+
+    /// The other members' recent heartbeats of this epoch, by seat.
+    Map<Integer, Heartbeat> latest() {
+        var latest = new TreeMap<Integer, Heartbeat>();
+        for (int member = 0; member < seat.committee().size(); member++) {
+            Heartbeat last = member == seat.index() ? null : node.health().heartbeat(seat.peer(member), seat.now());
+            if (last != null && last.epoch() == seat.epoch()) latest.put(member, last);
+        }
+        return latest;
+    }
+}

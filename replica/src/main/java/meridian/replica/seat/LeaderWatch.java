@@ -1,0 +1,239 @@
+package meridian.replica.seat;
+
+import java.lang.System.Logger.Level;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Descent;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Nullified;
+import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.Doubt;
+import meridian.protocol.vote.Vote;
+import meridian.replica.consensus.BlockTree;
+import meridian.replica.consensus.Consensus;
+import meridian.replica.consensus.Link;
+import meridian.replica.consensus.Path;
+import meridian.replica.flow.InFlight;
+import meridian.replica.liveness.Doubts;
+import meridian.replica.liveness.Obligations;
+import meridian.replica.liveness.SlowLeader;
+import meridian.replica.pool.Heads;
+import meridian.replica.timing.Span;
+
+/// Shows the liveness policies what happens to the leader, and carries out what they decide: it relays batches, raises
+/// doubts, and has the view ended.
+final class LeaderWatch {
+    private static final System.Logger LOG = System.getLogger(LeaderWatch.class.getName());
+
+    /// What is judged anew with each leader.
+    private record Turn(int leader, long sinceNanos, Obligations obligations, SlowLeader slow) {}
+
+    private final Seat seat;
+    private final NodeState node;
+    private final Consensus consensus;
+    private final BlockTree tree;
+    private final Heartbeats heartbeats;
+    private Turn turn;
+    private Doubts doubts;
+    private long view;
+    private long viewNanos;
+    private boolean awaitsSilence;
+
+    /// Whose turn it is by the final chain, and so who answers for the view's end.
+    private int answerable;
+
+    LeaderWatch(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Heartbeats heartbeats) {
+        this.seat = seat;
+        this.node = node;
+        this.consensus = consensus;
+        this.tree = tree;
+        this.heartbeats = heartbeats;
+        turn = newTurn(0);
+        doubts = new Doubts(node.timing(), seat.committee().faults());
+    }
+
+    void enteredView() {
+        long nowNanos = seat.now();
+        if (view != 0) ended(doubts.cause(), nowNanos);
+        view = consensus.view();
+        viewNanos = nowNanos;
+        doubts = new Doubts(node.timing(), seat.committee().faults());
+        // Members enter an epoch at different times, so its first leader gets as long as an idle one.
+        turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
+        answerable = turn.leader();
+        LOG.log(
+                Level.INFO,
+                "epoch " + seat.epoch() + " view " + view + " is led by "
+                        + seat.peer(answerable).name());
+        heartbeats.latest().forEach((member, heartbeat) -> note(member, heartbeat, nowNanos));
+        judge();
+    }
+
+    private void ended(Doubt cause, long nowNanos) {
+        node.timeouts().viewChanged(nowNanos);
+        node.viewChanges().merge(cause, 1L, Long::sum);
+        if (cause != Doubt.EXPIRED && cause != Doubt.NONE) node.health().demote(seat.peer(answerable), nowNanos);
+        LOG.log(
+                Level.INFO,
+                "view " + view + " ended in the turn of "
+                        + seat.peer(answerable).name() + ": " + cause);
+    }
+
+    private Turn newTurn(long quietNanos) {
+        long nowNanos = seat.now();
+        node.silence().reset();
+        return new Turn(
+                consensus.leader(),
+                nowNanos,
+                new Obligations(
+                        node.timing(), node.timeouts(), node.load(), consensus.finalHeight(), quietNanos, nowNanos),
+                new SlowLeader(node.timing(), node.timeouts(), nowNanos));
+    }
+
+    /// Follows the turn to the next leader, if it has passed.
+    void advance() {
+        if (consensus.leader() == turn.leader()) return;
+        if (consensus.leader() == seat.index()) heartbeats.inheritWindow(turn.leader());
+        turn = newTurn(node.timing().nanos(Span.IDLE_INTERVAL));
+    }
+
+    void proposed(Link link) {
+        advance();
+        Descent descent = link.header().descent();
+        if (descent.proposer() != turn.leader() || isLeader()) return;
+        if (descent.endsTurn() && !heartbeats.acceptsSuccessor(turn.leader(), descent.successor()))
+            raise(Doubt.OUT_OF_TURN);
+        if (link.header().batches().isEmpty()) return;
+        node.silence().busy(turn.leader(), link.proposedNanos());
+        awaitSilence();
+        if (node.load().isCongested(seat.now())) return;
+        turn.slow()
+                .proposed(
+                        link.header().batches().stream()
+                                .flatMap(
+                                        hash -> Stream.ofNullable(node.batches().get(hash)))
+                                .toList(),
+                        link.proposedNanos());
+    }
+
+    void notarized(Vote vote) {
+        Link link = tree.get(vote.block());
+        if (link != null && link.signature() != null && !node.load().isCongested(seat.now()))
+            turn.slow().notarized(link.proposedNanos(), seat.now());
+    }
+
+    void executed(BlockHeader block, long wasteBytes) {
+        if (block.version() == 1 || block.view() != view) return;
+        answerable = block.descent().successor();
+        // Waste shows only after the turn may have passed, and is charged to the view all the same.
+        turn.obligations().wasted(wasteBytes);
+        if (wasteBytes > 0) judge();
+    }
+
+    void heard(int member, ConsensusMessage message, long arrivedNanos) {
+        node.silence().heard(member, arrivedNanos);
+        if (message instanceof Heartbeat heartbeat) note(member, heartbeat, arrivedNanos);
+        boolean ownSilenceEnds = member == turn.leader() && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
+        if (ownSilenceEnds || message instanceof Nullified || (message instanceof Heartbeat beat && beat.suspects()))
+            judge();
+    }
+
+    private void note(int member, Heartbeat heartbeat, long nowNanos) {
+        if (heartbeat.view() == view) doubts.heard(member, heartbeat.doubt(), nowNanos);
+    }
+
+    void tick() {
+        turn.slow().tick(seat.now());
+        Link newest = consensus.newest();
+        if (newest != null && !isLeader() && !tree.isFarBehind() && claimBatches(newest)) raise(Doubt.WITHHOLDING);
+        judge();
+    }
+
+    /// Under congestion, and while a block is not whole here, the leader answers only for the blocks that are.
+    private boolean claimBatches(Link newest) {
+        long nowNanos = seat.now();
+        Path path = tree.pathTo(newest.hash(), newest.height());
+        if (path.height() < consensus.finalHeight()) heartbeats.trails();
+        Link whole = tree.get(path.block());
+        long asOfNanos = path.complete() && !node.load().isCongested(nowNanos)
+                ? nowNanos
+                : whole == null || whole.signature() == null ? turn.sinceNanos() : whole.proposedNanos();
+        Heads heads = path.heads();
+        var inFlight = new InFlight(heads.byBank().size(), tree.uncertified(newest.hash()));
+        var verdict =
+                turn.obligations().claim(node.batches(), new Obligations.Chain(heads, inFlight, asOfNanos), nowNanos);
+        verdict.relay().forEach(batch -> seat.send(turn.leader(), new RelayedBatch(batch)));
+        return verdict.withheld();
+    }
+
+    /// The look comes behind all that has arrived meanwhile, and allows for its own lateness.
+    private void awaitSilence() {
+        OptionalLong deadline = silenceDeadline();
+        if (awaitsSilence || deadline.isEmpty() || deadline.getAsLong() - seat.now() <= 0) return;
+        awaitsSilence = true;
+        seat.after(
+                deadline.getAsLong() - seat.now(),
+                () -> seat.post(() -> {
+                    awaitsSilence = false;
+                    long lateNanos = seat.now() - deadline.getAsLong();
+                    if (lateNanos > node.timing().nanos(Span.JITTER))
+                        node.load().late(lateNanos, seat.now());
+                    judge();
+                }));
+    }
+
+    private OptionalLong silenceDeadline() {
+        long nowNanos = seat.now();
+        return node.load().isCongested(nowNanos)
+                ? OptionalLong.empty()
+                : node.silence().deadlineNanos(node.load().lagNanos(nowNanos));
+    }
+
+    void judge() {
+        advance();
+        Link newest = consensus.newest();
+        turn.obligations()
+                .progressed(
+                        consensus.finalHeight(),
+                        newest == null ? 0 : newest.height(),
+                        newest == null ? 0 : newest.proposedNanos(),
+                        seat.now());
+        raise(findDoubt(seat.now()));
+        awaitSilence();
+    }
+
+    void raise(Doubt found) {
+        long nowNanos = seat.now();
+        doubts.found(seat.index(), found, nowNanos);
+        heartbeats.say(doubts.of(seat.index(), nowNanos));
+        if (doubts.endTheView(consensus.nullifiers(), nowNanos)) consensus.nullify();
+    }
+
+    private Doubt findDoubt(long nowNanos) {
+        int leader = turn.leader();
+        if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW)) return Doubt.EXPIRED;
+        if (isLeader()) return heartbeats.canLead() ? stalled(nowNanos) : Doubt.RESIGNED;
+        // If more leaders in a row have failed than can be faulty, this pause keeps the views from spinning.
+        if (node.timeouts().failedViews() > seat.committee().faults()
+                && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
+        if (node.cheats().contains(seat.committee().member(leader).votingKey())) return Doubt.CHEATING;
+        if (heartbeats.isGone(leader) || silenceDeadline().stream().anyMatch(deadline -> nowNanos - deadline >= 0))
+            return Doubt.SILENT;
+        if (doubts.of(leader, nowNanos) == Doubt.RESIGNED
+                || consensus.nullifiers().contains(leader)) return Doubt.RESIGNED;
+        // A node that is far behind may not know whose turn it is.
+        if (tree.isFarBehind()) return stalled(nowNanos);
+        Doubt overdue = turn.obligations().overdue(nowNanos);
+        return overdue == Doubt.NONE && turn.slow().isSlow() ? Doubt.SLOW : overdue;
+    }
+
+    private Doubt stalled(long nowNanos) {
+        return turn.obligations().overdue(nowNanos) == Doubt.STALLED ? Doubt.STALLED : Doubt.NONE;
+    }
+
+    private boolean isLeader() {
+        return turn.leader() == seat.index();
+    }
+}

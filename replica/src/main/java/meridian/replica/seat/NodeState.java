@@ -1,0 +1,48 @@
+package meridian.replica.seat;
+
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.message.Doubt;
+import meridian.replica.flow.Load;
+import meridian.replica.liveness.PeerHealth;
+import meridian.replica.liveness.Silence;
+import meridian.replica.liveness.Timeouts;
+import meridian.replica.pool.ActPool;
+import meridian.replica.pool.Arrivals;
+import meridian.replica.pool.BatchPool;
+import meridian.replica.timing.Timing;
+
+/// What ordering keeps from one epoch to the next. Confined to the ordering loop.
+///
+/// @param cheats the voting keys that a proof names
+/// @param viewChanges how often a view has ended, by the doubt that most members gave
+record NodeState(
+        Timing timing,
+        Arrivals arrivals,
+        BatchPool batches,
+        ActPool acts,
+        Load load,
+        Timeouts timeouts,
+        Silence silence,
+        PeerHealth health,
+        Set<PublicKey> cheats,
+        Map<Doubt, Long> viewChanges) {
+
+    static NodeState of(Timing timing, Arrivals arrivals) {
+        var load = new Load(timing);
+        return new NodeState(
+                timing,
+                arrivals,
+                new BatchPool(),
+                new ActPool(),
+                load,
+                new Timeouts(timing, load),
+                new Silence(timing),
+                new PeerHealth(timing),
+                new HashSet<>(),
+                new EnumMap<>(Doubt.class));
+    }
+}

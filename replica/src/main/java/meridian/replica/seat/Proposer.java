@@ -1,0 +1,174 @@
+package meridian.replica.seat;
+
+import java.util.List;
+import java.util.function.IntSupplier;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Block;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.message.ConsensusMessage.Beat;
+import meridian.protocol.message.ConsensusMessage.Holding;
+import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.wire.Bytes;
+import meridian.replica.availability.AvailabilityGate;
+import meridian.replica.availability.Holdings;
+import meridian.replica.consensus.BlockTree;
+import meridian.replica.consensus.Consensus;
+import meridian.replica.consensus.Link;
+import meridian.replica.consensus.Path;
+import meridian.replica.flow.FairSelector;
+import meridian.replica.flow.InFlight;
+import meridian.replica.flow.Pace;
+import meridian.replica.pool.ActPool;
+import meridian.replica.pool.Heads;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
+
+/// Takes this node's turns: streams blocks on top of its own last one, without waiting for their votes, and then hands
+/// over. [Pace] says when and how much, and [FairSelector] and [AvailabilityGate] say what.
+final class Proposer {
+    private static final int MAX_UNFINALIZED_BLOCKS = 128;
+
+    private final Seat seat;
+    private final NodeState node;
+    private final Timing timing;
+    private final Consensus consensus;
+    private final BlockTree tree;
+    private final Pace pace;
+    private final IntSupplier successor;
+    private final Holdings holdings;
+    private final AvailabilityGate gate;
+    private final FairSelector selector;
+
+    /// The view in which this node is in the middle of a turn, or zero.
+    private long turnView;
+    private long turnNanos;
+
+    /// The quorum with the latest clocks may include members that do not vote, so after a failed view every clock
+    /// is heeded. But only for a turn, since a liar could then hold ledger time still.
+    private boolean heedsEveryClock;
+    private boolean scheduled;
+    private boolean isIdle;
+    private long proposedNanos;
+    private long busyNanos;
+    private boolean beating;
+
+    Proposer(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Pace pace, IntSupplier successor) {
+        this.seat = seat;
+        this.node = node;
+        this.timing = node.timing();
+        this.consensus = consensus;
+        this.tree = tree;
+        this.pace = pace;
+        this.successor = successor;
+        holdings = new Holdings(seat.committee(), seat.index());
+        gate = new AvailabilityGate(timing, seat.committee().faults(), holdings);
+        selector = new FairSelector(node.batches());
+    }
+
+    void holds(int member, Holding holding) {
+        holdings.heard(member, holding.sequences());
+    }
+
+    void fetched(List<Batch> batches, int bySeat) {
+        gate.fetched(batches, bySeat, tree.root().heads().byBank().size(), seat.now());
+    }
+
+    /// Whether this node leads and its chain is waiting for exactly this batch.
+    boolean awaits(Batch batch) {
+        Link newest = consensus.leader() == seat.index() ? consensus.newest() : null;
+        if (newest == null) return false;
+        Path path = tree.pathTo(newest.hash(), newest.height());
+        return path.complete() && path.heads().of(batch.bank()).after(batch) != null;
+    }
+
+    /// Proposes as soon as the block interval allows, if it is this node's turn and there is anything to propose.
+    void wake() {
+        if (scheduled) return;
+        long waitNanos = turnView == consensus.view() ? proposedNanos + pace.intervalNanos() - seat.now() : 0;
+        if (waitNanos > 0) proposeAfter(waitNanos);
+        else propose();
+    }
+
+    private void proposeAfter(long delayNanos) {
+        scheduled = true;
+        seat.after(delayNanos, () -> {
+            scheduled = false;
+            propose();
+        });
+    }
+
+    private void propose() {
+        long nowNanos = seat.now();
+        Path path = consensus.assembleProposalBase();
+        boolean first = turnView != consensus.view();
+        if (path == null || (!first && path.height() - consensus.finalHeight() >= MAX_UNFINALIZED_BLOCKS)) return;
+        if (first) begin(path, nowNanos);
+        node.arrivals().collect();
+        Heads heads = path.heads();
+        var inFlight = new InFlight(heads.byBank().size(), tree.uncertified(path.block()));
+        long budgetBytes = pace.budgetBytes(inFlight);
+        gate.sendAhead(node.batches(), heads, node.load().isCongested(nowNanos), nowNanos)
+                .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
+        List<Batch> batches = selector.select(
+                heads, budgetBytes, inFlight::assuredBytes, (batch, taken) -> gate.lets(batch, taken, nowNanos));
+        List<Bytes> acts = node.acts().waiting().stream()
+                .map(ActPool.Waiting::act)
+                .filter(act -> !path.carries(act))
+                .limit(Limits.BLOCK_ACTS)
+                .toList();
+        boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);
+        if (batches.isEmpty() && acts.isEmpty() && !due) {
+            isIdle = budgetBytes > 0;
+            if (isIdle) node.arrivals().awaitNext();
+            return;
+        }
+        long waitNanos = isIdle ? pace.resume(nowNanos) : 0;
+        isIdle = false;
+        if (waitNanos > 0) {
+            proposeAfter(waitNanos);
+            return;
+        }
+        int next = nowNanos - turnNanos < timing.nanos(Span.TURN) ? seat.index() : successor.getAsInt();
+        Block block =
+                consensus.propose(Math.max(path.timeMillis(), timeToStampMillis()), batches, acts, next, nowNanos);
+        pace.proposed(block.height(), batches.size(), block.sizeBytes(), budgetBytes, nowNanos);
+        proposedNanos = nowNanos;
+
+        if (!batches.isEmpty()) keepBeating(nowNanos);
+        if (next != seat.index()) turnView = 0;
+    }
+
+    private void begin(Path base, long nowNanos) {
+        Link parent = tree.get(base.block());
+        // A view's first block is due at once, and a turn's when the last leader's next would have been.
+        boolean follows = parent != null && parent.header().view() == consensus.view() && parent.signature() != null;
+        proposedNanos =
+                parent != null && follows ? parent.proposedNanos() : nowNanos - timing.nanos(Span.IDLE_INTERVAL);
+        turnView = consensus.view();
+        turnNanos = nowNanos;
+        isIdle = false;
+        heedsEveryClock = node.timeouts().failedViews() > 0;
+    }
+
+    private long timeToStampMillis() {
+        int members =
+                heedsEveryClock ? seat.committee().size() : seat.committee().quorum();
+        return seat.wallMillis() - node.health().holdBackMillis(members, seat.now());
+    }
+
+    /// Voters expect to hear from this node at every tick, for an idle interval after its last batches: see
+    /// [Silence].
+    private void keepBeating(long nowNanos) {
+        busyNanos = nowNanos;
+        if (!beating) seat.after(timing.nanos(Span.TICK), this::beat);
+        beating = true;
+    }
+
+    private void beat() {
+        beating = seat.now() - busyNanos < timing.nanos(Span.IDLE_INTERVAL);
+        if (!beating) return;
+        long dueInNanos = proposedNanos + timing.nanos(Span.TICK) - seat.now();
+        if (dueInNanos <= 0) seat.broadcast(new Beat());
+        seat.after(dueInNanos <= 0 ? timing.nanos(Span.TICK) : dueInNanos, this::beat);
+    }
+}

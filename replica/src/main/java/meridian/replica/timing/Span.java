@@ -1,0 +1,61 @@
+package meridian.replica.timing;
+
+import java.util.Locale;
+
+/// The durations that ordering goes by, with their defaults in milliseconds. They suit sites that are up to about 50 ms
+/// apart by round trip. Measured round trips, syncs and lag are added where they matter.
+public enum Span {
+    /// The least time between two proposals.
+    BLOCK_INTERVAL(4),
+    /// The most to which load stretches that.
+    MAX_BLOCK_INTERVAL(100),
+    /// The time between empty blocks when nothing waits.
+    IDLE_INTERVAL(200),
+    /// How much longer than the network needs a backlog may make blocks take.
+    TARGET_DELAY(25),
+    /// How often deadlines are looked at, and the longest that a busy leader says nothing.
+    TICK(10),
+    HEARTBEAT_INTERVAL(50),
+    /// How often a member repeats what may have been lost, while nothing moves.
+    RESEND_INTERVAL(100),
+    /// What scheduling and the network may add to any one step.
+    JITTER(6),
+    /// The least silence for which a busy leader is doubted.
+    SILENCE(30),
+    /// What a leader is allowed on top of the measured round trips and syncs.
+    BASE_TIMEOUT(60),
+    /// The most to which failed views or congestion stretch a timeout.
+    MAX_TIMEOUT(2000),
+    /// What is added to every timeout when a node has just begun to vote. A JVM runs the ordering code many times
+    /// slower until it has compiled it, and after an outage the leader's is as cold as this node's.
+    COLD_ALLOWANCE(500),
+    /// Over how long that fades.
+    WARM_UP(15_000),
+    /// How long a doubt stands, and congestion is remembered.
+    DOUBT(300),
+    /// The period over which a leader's promptness is sampled.
+    SLOW_WINDOW(80),
+    /// How long one member proposes before it hands over to the next.
+    TURN(1500),
+    /// How long a view lasts at most.
+    VIEW(55_000),
+    /// How long a member whose turn ended in a view change gets no other.
+    DEMOTION(60_000),
+    /// How long failed views, a leader's pauses and a bank's lateness count, and a batch stays in the pool.
+    MEMORY(10_000),
+    /// How far behind in ledger time a member leaves blocks to its catch-up.
+    FAR_BEHIND(2000),
+    /// How long a starting member waits for the last answers about what it signed before.
+    RESTART_WAIT(200);
+
+    final long defaultMillis;
+
+    Span(long defaultMillis) {
+        this.defaultMillis = defaultMillis;
+    }
+
+    /// Its name in a node's settings, such as `base_timeout`.
+    public String code() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
