@@ -33,6 +33,34 @@ With shares alone, six of nine cases passed. The other three:
 | 8 MiB bodies of invalid elements, without a pause | 28 ms | 182 ms | Parsing was already off the socket threads, but the collector is common to all | Uploads paced at 48 MiB/s: 82 and 192 ms, still a miss. The GC log then showed G1 pausing 10 to 90 ms several times a second, for large arrays and for explanations that outlived a young collection. So each invalid element now counts 1 KiB against the share and the pace |
 | Unread `/metrics` at a member, with no token | 27 ms | 62 ms | Perhaps eight scrapes at a time on the member's cores. But the next run gave 20 and 21 ms without any change to that, so it may have been noise | Costly calls without a token are paced at 20 a second. Its gain is not shown |
 
+The next whole run missed one case, stalled uploads, with 30 and 72 ms. To spare copies, a body had meanwhile come to be
+allocated whole when its head announced it, which no pace covered. Memory now follows the bytes that have come. The run after that
+had no failed payment or health check, and these p99s in ms:
+
+| Case | Calm | Beside it |
+|---|---|---|
+| Unread answers | 35.5 | 61.6 |
+| Stalled uploads | 17.4 | 25.4 |
+| Slow heads | 18.8 | 21.2 |
+| Idle connections | 17.2 | 19.4 |
+| Leaked connections | 45.5 | 21.8 |
+| Large bodies | 21.0 | 37.6 |
+| A flood without a token | 17.5 | 21.0 |
+| Idle connections at a member | 30.6 | 36.4 |
+| Unread answers at a member | 47.4 | 42.2 |
+
+The worst ratio is 1.8, and calm spans differ among themselves by more than that. So this shows no collapse, and little more.
+
+## What it costs
+
+`bench --via http` on four members and six banks, in the order release, new, new, release, at load averages of 56 to 110. The new
+build also had other changes, so the measure is the CPU-seconds of the gateway's HTTP threads over 14 s of load.
+
+| Load | Release | New |
+|---|---|---|
+| 10,000/s, one transfer a request | 9.9, 9.5 | 9.1, 9.0 |
+| 60,000/s in arrays | 11.4, 9.7 | 11.0, 10.9 |
+
 ## Left open
 
 - Callers without a token share one lobby, so a flood of new connections can delay a newcomer that has one. Telling them apart
