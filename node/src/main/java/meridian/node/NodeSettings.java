@@ -1,12 +1,16 @@
 package meridian.node;
 
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 import meridian.server.http.HttpSettings;
 import meridian.server.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +32,14 @@ public record NodeSettings(
         HttpSettings http,
         @Nullable Path tokenFile,
         @Nullable Path readTokenFile,
-        FollowerSettings follower) {
+        FollowerSettings follower,
+        Timing timing) {
     private static final String FORMAT = "meridian-node/2";
 
     /// It had no `read_token_file`, and is read as it is.
     private static final String FIRST_FORMAT = "meridian-node/1";
 
-    /// With the default retention and snapshots.
+    /// With the default retention, snapshots and timing.
     public NodeSettings(
             String name,
             Path genesis,
@@ -55,12 +60,23 @@ public record NodeSettings(
                 http,
                 tokenFile,
                 readTokenFile,
-                FollowerSettings.defaults());
+                FollowerSettings.defaults(),
+                Timing.DEFAULT);
     }
 
     public NodeSettings withData(Path folder) {
         return new NodeSettings(
-                name, genesis, openingBalances, identityKey, folder, listen, http, tokenFile, readTokenFile, follower);
+                name,
+                genesis,
+                openingBalances,
+                identityKey,
+                folder,
+                listen,
+                http,
+                tokenFile,
+                readTokenFile,
+                follower,
+                timing);
     }
 
     /// Every path in the result is absolute.
@@ -83,7 +99,8 @@ public record NodeSettings(
                 "read_token_file",
                 "retention",
                 "tail_bytes",
-                "snapshot_operations");
+                "snapshot_operations",
+                "timing_ms");
         return new NodeSettings(
                 Json.text(json, "name"),
                 file.path(json, "genesis"),
@@ -94,7 +111,17 @@ public record NodeSettings(
                 HttpSettings.fromJson(Json.child(json, "http"), file),
                 file.optionalPath(json, "token_file"),
                 file.optionalPath(json, "read_token_file"),
-                followerIn(json).withStorage(storageIn(json)));
+                followerIn(json).withStorage(storageIn(json)),
+                timingIn(json));
+    }
+
+    private static Timing timingIn(JsonNode json) {
+        if (!json.has("timing_ms")) return Timing.DEFAULT;
+        JsonNode given = Json.child(json, "timing_ms");
+        Json.allowOnly(given, Stream.of(Span.values()).map(Span::code).toArray(String[]::new));
+        return new Timing(Stream.of(Span.values())
+                .filter(span -> given.has(span.code()))
+                .collect(Collectors.toMap(span -> span, span -> Json.integer(given, span.code()))));
     }
 
     private static FollowerSettings followerIn(JsonNode json) {
@@ -128,6 +155,10 @@ public record NodeSettings(
         if (readTokenFile != null) json.put("read_token_file", readTokenFile.toString());
         if (follower.snapshotWork() != FollowerSettings.defaults().snapshotWork()) {
             json.put("snapshot_operations", follower.snapshotWork());
+        }
+        for (Span span : Span.values()) {
+            if (timing.changed().containsKey(span))
+                json.withObjectProperty("timing_ms").put(span.code(), timing.millis(span));
         }
         StorageSettings storage = follower.storage();
         json.put("retention", Json.nameOf(storage.retention())).put("tail_bytes", storage.tailBytes());

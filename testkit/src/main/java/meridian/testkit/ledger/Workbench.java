@@ -37,7 +37,7 @@ import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Statement;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.replica.ledger.ExecutedBlock;
@@ -227,15 +227,15 @@ public final class Workbench {
     }
 
     /// Signed by the first 2f+1 seats of the commit's epoch.
-    public Certificate<Commit> certify(Commit commit) {
-        Committee committee = committees.get((int) (commit.epoch() - Genesis.FIRST_EPOCH));
+    public <S extends Statement> Certificate<S> certify(S statement) {
+        Committee committee = committees.get((int) (statement.epoch() - Genesis.FIRST_EPOCH));
         var signatures = new ArrayList<Certificate.SeatSignature>();
         for (int seat = 0; seat < committee.quorum(); seat++) {
             Signer voter =
                     Objects.requireNonNull(voters.get(committee.member(seat).votingKey()));
-            signatures.add(new Certificate.SeatSignature(seat, domain.sign(voter, commit)));
+            signatures.add(new Certificate.SeatSignature(seat, domain.sign(voter, statement)));
         }
-        return new Certificate<>(commit, signatures);
+        return new Certificate<>(statement, signatures);
     }
 
     private List<Approval> approvalsOf(Signable subject) {

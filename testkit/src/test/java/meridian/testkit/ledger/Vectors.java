@@ -10,7 +10,14 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.CompactHeader;
+import meridian.protocol.chain.Descent;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Merkle;
+import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.MisbehaviourFile;
 import meridian.protocol.json.Json;
@@ -29,6 +36,8 @@ import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
@@ -145,6 +154,42 @@ final class Vectors {
         var epochs = EpochChain.of(bench.genesis(), Workbench.SCHEME).extend(handovers);
         files.put("valid/two-results", new MisbehaviourFile(proof, epochs).toJson());
         forge("culprit", "two-results", json -> json.put("culprit", "core-1").put("bank", "B001"));
+        branches(epochs);
+    }
+
+    /// A block, and the third of a rival branch. The forgeries set a block against its own descendant.
+    private void branches(EpochChain epochs) {
+        ChainEnd start = ChainEnd.ofEpoch(epochs.current(), Hash.ZERO);
+        List<BlockHeader> chain = Stream.iterate(
+                        start.child(2, List.of(), List.of()),
+                        parent -> ChainEnd.at(parent).child(2, List.of(), List.of()))
+                .limit(3)
+                .toList();
+        CompactHeader top = chain.getLast().compact();
+        List<Hash> leaves = List.of(
+                Descent.leaf(chain.get(0).hash()), Descent.leaf(chain.get(1).hash()));
+        var forks = Map.of(
+                "headers", new Fork(List.of(top, chain.get(1).compact()), null),
+                "path",
+                        new Fork(
+                                List.of(top),
+                                new Misbehaviour.Divergence(
+                                        leaves.getFirst(), Merkle.of(leaves).path(0))));
+        Signed<Vote> rival = proposal(start.child(1, List.of(), List.of()));
+        forks.forEach((form, fork) -> {
+            var proof = new Misbehaviour(rival, proposal(chain.getLast()), fork);
+            files.put("valid/two-branches-by-" + form, new MisbehaviourFile(proof, epochs).toJson());
+            var hex = HexFormat.of();
+            String framed = hex.formatHex(proof.encoded())
+                    .replace(
+                            hex.formatHex(rival.encoded()),
+                            hex.formatHex(proposal(chain.getFirst()).encoded()));
+            forge("one-branch-by-" + form, "two-branches-by-" + form, json -> json.put("proof", framed));
+        });
+    }
+
+    private Signed<Vote> proposal(BlockHeader header) {
+        return bench.certify(header.vote(Vote.Kind.PROPOSE)).signed().getFirst();
     }
 
     private void forgeries() {

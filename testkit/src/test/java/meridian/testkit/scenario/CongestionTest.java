@@ -190,7 +190,8 @@ class CongestionTest {
         Proposal step(Proposal before, Hands hands) {
             Proposal next =
                     proposeAfter(before, padding.stream().map(Batch::hash).toList(), List.of(), hands);
-            padding.forEach(batch -> Plots.tellMembers(new RelayedBatch(batch), hands));
+            // A spent batch that overtook its block would be dropped, and the leader left for stalling.
+            hands.after(ofMillis(1), () -> padding.forEach(batch -> Plots.tellMembers(new RelayedBatch(batch), hands)));
             return next;
         }
     }
