@@ -74,3 +74,65 @@ tests:
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 2m, exp_samples: [] }
       - { expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 4m, exp_samples: [{ value: 1 }] }
+  - name: a bank alerts when a tenth of its writes are slow, and not for a hundredth or for none at all
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_write_seconds_count{bank="B01"}', values: 0+1000x10 }
+      - { series: 'meridian_gateway_write_seconds_bucket{bank="B01", le="0.25"}', values: 0+900x10 }
+      - { series: 'meridian_gateway_write_seconds_count{bank="B02"}', values: 0+1000x10 }
+      - { series: 'meridian_gateway_write_seconds_bucket{bank="B02", le="0.25"}', values: 0+990x10 }
+      - { series: 'meridian_gateway_write_seconds_count{bank="B03"}', values: 5x10 }
+      - { series: 'meridian_gateway_write_seconds_bucket{bank="B03", le="0.25"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{ labels: '{alertname="MeridianPaymentsSlow", bank="B01"}', value: 1 }]
+  - name: refused and pending payments alert, and declined ones do not
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_outcomes_total{bank="B01", status="applied"}', values: 0+984x10 }
+      - { series: 'meridian_gateway_outcomes_total{bank="B01", status="refused"}', values: 0+8x10 }
+      - { series: 'meridian_gateway_outcomes_total{bank="B01", status="pending"}', values: 0+8x10 }
+      - { series: 'meridian_gateway_outcomes_total{bank="B02", status="declined"}', values: 0+1000x10 }
+      - { series: 'meridian_gateway_outcomes_total{bank="B02", status="pending"}', values: 0+1x10 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{ labels: '{alertname="MeridianPaymentsFailing", bank="B01"}', value: 1 }]
+  - name: a member alerts when its stages add up to a long wait
+    interval: 1m
+    input_series:
+      - { series: 'meridian_stage_operations_total{instance="slow"}', values: 0+1000x10 }
+      - { series: 'meridian_stage_seconds_total{instance="slow", stage="notarize"}', values: 0+150x10 }
+      - { series: 'meridian_stage_seconds_total{instance="slow", stage="finalize"}', values: 0+150x10 }
+      - { series: 'meridian_stage_operations_total{instance="quick"}', values: 0+1000x10 }
+      - { series: 'meridian_stage_seconds_total{instance="quick", stage="notarize"}', values: 0+60x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{ labels: '{alertname="MeridianLedgerSlow", instance="slow"}', value: 1 }]
+  - name: a slow member and a hung disk each alert once
+    interval: 1m
+    input_series:
+      - { series: 'meridian_member_slow{instance="a", member="core-2"}', values: 1x9 }
+      - { series: 'meridian_member_slow{instance="b", member="core-2"}', values: 1x9 }
+      - { series: 'meridian_member_slow{instance="a", member="core-3"}', values: 1x9 }
+      - { series: 'meridian_member_slow{instance="b", member="core-3"}', values: 0x9 }
+      - { series: 'meridian_disk_wait_seconds{instance="b"}', values: 0+60x9 }
+      - { series: 'meridian_alarms{instance="b", code="disk_hung"}', values: 1x9 }
+    promql_expr_test:
+      - expr: count by (alertname, member) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="MeridianMemberSlow", member="core-2"}', value: 1 }
+          - { labels: '{alertname="MeridianDiskHung"}', value: 1 }
+  - name: views that only expire raise no alert
+    interval: 1m
+    input_series:
+      - { series: 'meridian_view_changes_total{instance="a", cause="expired"}', values: 0+3x9 }
+      - { series: 'meridian_view_changes_total{instance="b", cause="silent"}', values: 0+2x9 }
+      - { series: 'meridian_view_changes_total{instance="b", cause="slow"}', values: 0+1x9 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 8m
+        exp_samples: [{ labels: '{alertname="MeridianViewsSkipped", instance="b"}', value: 1 }]

@@ -22,8 +22,46 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears no more members than a quorum needs"
           runbook: docs/monitoring.md#meridianquorummargingone
+      - alert: MeridianPaymentsFailing
+        expr: >
+          sum without (status) (rate(meridian_gateway_outcomes_total{status=~"refused|pending"}[2m]))
+          / sum without (status) (rate(meridian_gateway_outcomes_total[2m])) > 0.01
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the payments of {{ $labels.bank }} are refused or left pending"
+          runbook: docs/monitoring.md#meridianpaymentsfailing
+      - alert: MeridianPaymentsSlow
+        expr: >
+          1 - rate(meridian_gateway_write_seconds_bucket{le="0.25"}[2m])
+          / ignoring (le) rate(meridian_gateway_write_seconds_count[2m]) > 0.05
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the writes of {{ $labels.bank }} take over 250 ms"
+          runbook: docs/monitoring.md#meridianpaymentsslow
+      - alert: MeridianLedgerSlow
+        expr: sum without (stage) (rate(meridian_stage_seconds_total[2m])) / rate(meridian_stage_operations_total[2m]) > 0.25
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "A transfer spends {{ $value | humanizeDuration }} at {{ $labels.instance }}, on average"
+          runbook: docs/monitoring.md#meridianledgerslow
+      - alert: MeridianMemberSlow
+        expr: avg by (job, member) (meridian_member_slow) > 0.5
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} is slow; 'meridian status' says why"
+          runbook: docs/monitoring.md#meridianmemberslow
+      - alert: MeridianDiskHung
+        expr: meridian_disk_wait_seconds > 10
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has not answered for {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#meridiandiskhung
       - alert: MeridianViewsSkipped
-        expr: increase(meridian_views_skipped_total[5m]) > 10
+        expr: sum without (cause) (increase(meridian_view_changes_total{cause!="expired"}[5m])) > 10
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} saw many leaders replaced in five minutes"
@@ -91,7 +129,7 @@ groups:
           runbook: docs/monitoring.md#meridianbankcannotpay
       - alert: MeridianAlarm
         # Every alarm that has no alert of its own.
-        expr: max by (job, code) (meridian_alarms{code!~"halted|wrong_result|no_margin|seat_unfilled|fenced|bank_suspended|no_key_in_force"}) > 0
+        expr: max by (job, code) (meridian_alarms{code!~"halted|wrong_result|disk_hung|no_margin|seat_unfilled|fenced|bank_suspended|no_key_in_force"}) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -75,7 +75,8 @@ public final class NodeProcess implements AutoCloseable {
         var access = new Access(settings.http(), settings.tokenFile(), settings.readTokenFile());
         resources.add(FolderLock.acquire(settings.data()).upgraded());
         // A disk knows no priorities, so giving way means not reading. To the replica that is only a slow disk.
-        FileDisk disk = FileDisk.at(settings.data(), () -> Rush.waitWhile(this::isInTheGatewaysWay));
+        FileDisk disk = FileDisk.at(
+                settings.data(), new FileDisk.Hooks(() -> Rush.waitWhile(this::isInTheGatewaysWay), ports::beforeSync));
         resources.add(disk.files()::closeAll);
         var label = new DataLabel(disk, settings.data(), genesis.hash());
 
@@ -88,7 +89,7 @@ public final class NodeProcess implements AutoCloseable {
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
         this.replica = replica;
-        var monitor = new Monitor(replica, ported, network, genesis.decimals());
+        var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
         this.monitor = monitor;
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);

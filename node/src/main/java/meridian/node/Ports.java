@@ -4,7 +4,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.port.Receiver;
 import meridian.replica.port.Platform;
 
-/// The three places where a replica meets its process. An ordinary node leaves each as it is.
+/// The places where a replica meets its process. An ordinary node leaves each as it is.
 public interface Ports {
     default Platform wrap(Platform platform) {
         return platform;
@@ -13,6 +13,9 @@ public interface Ports {
     default SignatureScheme wrap(SignatureScheme scheme) {
         return scheme;
     }
+
+    /// Runs within each sync of a file, so that the disk is as slow as this is.
+    default void beforeSync() {}
 
     default Receiver wrap(Receiver receiver) {
         return receiver;

@@ -19,7 +19,8 @@ import tools.jackson.databind.JsonNode;
 @AutoService(Subcommand.class)
 @Command(
         name = "status",
-        description = "Show the height, the committee, each node's lag, every alarm, and why progress has stopped.")
+        description =
+                "Show the height, the committee, each node's lag, every alarm, what is slow, and why progress has stopped.")
 public final class StatusCommand implements Subcommand {
 
     @Mixin
@@ -51,8 +52,20 @@ public final class StatusCommand implements Subcommand {
         }
         for (JsonNode alarm : status.path("alarms"))
             out.println("ALARM (" + text(alarm, "code") + "): " + text(alarm, "detail"));
+        for (JsonNode slow : status.path("slow"))
+            out.println("SLOW (" + text(slow, "cause") + "): " + text(slow, "detail"));
+        printFigures("Stages in ms", status.path("stages_ms"), out);
+        printFigures("View changes", status.path("view_changes"), out);
         out.println();
         printAligned(rowsOf(status), out);
+    }
+
+    private static void printFigures(String title, JsonNode figures, PrintWriter out) {
+        if (figures.isEmpty()) return;
+        out.println(title + ": "
+                + figures.propertyStream()
+                        .map(figure -> figure.getKey() + " " + figure.getValue())
+                        .collect(joining(", ")));
     }
 
     private static List<List<String>> rowsOf(JsonNode status) {

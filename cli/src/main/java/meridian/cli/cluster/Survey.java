@@ -136,6 +136,14 @@ public final class Survey {
         return Stream.<JsonNode>concat(ofNodes, ofGateways).distinct().toList();
     }
 
+    /// The report of the member that is furthest ahead. It has the others' vitals too, and other nodes have none.
+    private JsonNode speed() {
+        return reports.values().stream()
+                .filter(report -> report.path("voting").asBoolean(false))
+                .max(Comparator.comparingLong(report -> report.path("height").asLong(0)))
+                .orElse(freshest);
+    }
+
     /// A proxy in front of a gateway may answer for it, and not in JSON.
     static String errorIn(HttpResponse<byte[]> response, String field) {
         try {
@@ -151,6 +159,10 @@ public final class Survey {
         committee().forEach(json.putArray("committee")::add);
         json.set("stalled", stall());
         json.putArray("alarms").addAll(alarms());
+        JsonNode speed = speed();
+        json.putArray("slow").addAll(speed.path("slow").valueStream().toList());
+        for (String field : List.of("stages_ms", "members", "view_changes"))
+            speed.path(field).forEachEntry(json.putObject(field)::set);
         json.putArray("nodes").addAll(cluster.nodes().stream().map(this::node).toList());
         json.putArray("gateways")
                 .addAll(cluster.gatewayProcesses().stream().map(this::gateway).toList());

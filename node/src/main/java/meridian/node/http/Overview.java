@@ -23,6 +23,7 @@ record Overview(Monitor monitor, StatusJson status, Follower follower) {
     private static final int MAX_SWAPS = 20;
 
     ObjectNode now() {
+        monitor.wantVitals();
         Observation seen = monitor.observe();
         ObjectNode json = Json.object().set("status", status.of(seen));
         putNodes(json.putArray("nodes"), seen);

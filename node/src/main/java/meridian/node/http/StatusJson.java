@@ -3,10 +3,13 @@ package meridian.node.http;
 import java.util.List;
 import meridian.node.monitor.Alarm;
 import meridian.node.monitor.Observation;
+import meridian.node.monitor.Speed;
 import meridian.node.monitor.Stall;
 import meridian.protocol.committee.Member;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
+import meridian.protocol.message.MonitorMessage.Lateness;
+import meridian.protocol.message.MonitorMessage.Vitals;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
@@ -40,6 +43,7 @@ record StatusJson(Genesis genesis) {
         putStall(json, Stall.diagnose(seen));
         putAlarms(json.putArray("alarms"), seen);
         putVoting(json, seen);
+        putSpeed(json, seen.speed());
         putCatchup(json.putObject("catchup"), seen.catchup());
         putAudit(json, seen);
         seen.unreachable().forEach(json.putObject("unreachable")::put);
@@ -65,11 +69,40 @@ record StatusJson(Genesis genesis) {
         OrderingReport.TermReport term = seen.ordering().term();
         json.put("fenced", seen.ordering().fenced()).put("voting", term != null);
         if (term == null) return;
+        ObjectNode changes = json.putObject("view_changes");
+        seen.ordering().viewChanges().forEach((cause, count) -> changes.put(Json.nameOf(cause), count));
         json.put("view", term.view()).put("leader", term.leader());
         json.put("quorum_margin", seen.quorumMargin()).put("clock_skew_ms", seen.clockSkewMillis());
         List<Member> absent = seen.absentMembers();
         absent.stream().map(Member::name).forEach(json.putArray("absent")::add);
         seen.seats().commitLagMillis().forEach(json.putObject("commit_lag_ms")::put);
+    }
+
+    private static void putSpeed(ObjectNode json, Speed speed) {
+        ArrayNode findings = json.putArray("slow");
+        for (Speed.Slow slow : speed.findings()) {
+            findings.addObject()
+                    .put("cause", Json.nameOf(slow.cause()))
+                    .put("member", slow.member() == null ? null : slow.member().name())
+                    .put("detail", slow.detail());
+        }
+        ObjectNode stages = json.putObject("stages_ms");
+        speed.stageMicros().forEach((stage, micros) -> stages.put(Json.nameOf(stage), millis(micros)));
+        ObjectNode members = json.putObject("members");
+        if (speed.vitals().isEmpty()) return;
+        for (Member member : speed.members()) {
+            Vitals own = speed.vitals().get(member.name());
+            Lateness seen = speed.latenessOf(member.name());
+            members.putObject(member.name())
+                    .put("sync_ms", own == null ? null : millis(own.syncMicros()))
+                    .put("vote_lateness_ms", millis(seen.voteMicros()))
+                    .put("commit_lateness_ms", millis(seen.commitMicros()))
+                    .put("round_trip_ms", millis(seen.roundTripMicros()));
+        }
+    }
+
+    private static double millis(long micros) {
+        return Math.round(micros / 100.0) / 10.0;
     }
 
     private static void putCatchup(ObjectNode json, CatchupStatus catchup) {

@@ -18,6 +18,7 @@ public record Alarm(Code code, String detail) {
     public enum Code {
         HALTED,
         WRONG_RESULT,
+        DISK_HUNG,
         NO_MARGIN,
         SEAT_UNFILLED,
         FENCED,
@@ -38,6 +39,8 @@ public record Alarm(Code code, String detail) {
             alarms.add(new Alarm(Code.WRONG_RESULT, seen.audit().alarm().describe()));
         else if (divergence != null)
             alarms.add(new Alarm(Code.WRONG_RESULT, seen.name() + ": " + divergence.describe()));
+        if (seen.hasHungDisk())
+            alarms.add(new Alarm(Code.DISK_HUNG, "the disk of " + seen.name() + " does not answer"));
         if (seen.ordering().term() != null && seen.quorumMargin() <= 0)
             alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
         seen.seats().alarm().ifPresent(detail -> alarms.add(new Alarm(Code.SEAT_UNFILLED, detail)));
@@ -86,7 +89,12 @@ public record Alarm(Code code, String detail) {
     }
 
     private static String margin(Observation seen) {
-        List<String> absent = seen.absentMembers().stream().map(Member::name).toList();
+        List<String> absent = seen.roster().committee().members().stream()
+                .filter(member -> member.name().equals(seen.name())
+                        ? seen.hasHungDisk()
+                        : seen.absentMembers().contains(member))
+                .map(Member::name)
+                .toList();
         return (seen.quorumMargin() == 0 ? "one more failure stops payments" : "there is no quorum")
                 + (absent.isEmpty() ? "" : "; missing: " + String.join(", ", absent));
     }

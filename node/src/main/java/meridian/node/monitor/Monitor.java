@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import meridian.node.platform.OpenFiles;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
@@ -40,17 +41,19 @@ public final class Monitor {
     private final TlsNetwork network;
     private final Loop loop;
     private final Census census;
+    private final OpenFiles files;
+    private final Pulse pulse = new Pulse();
+    private final VitalsExchange vitals;
     private final Timeline timeline;
     private final Totals.Watch totals;
 
     private volatile long lastCertificateNanos;
     private volatile LongConsumer latencyMillis = _ -> {};
-    private volatile long viewsGivenUp;
-    private OrderingReport.@Nullable TermReport lastTerm;
+    private List<Speed.Slow> loggedSlow = List.of();
     private String loggedReason = "loading";
 
     /// Call before the replica starts.
-    public Monitor(Replica replica, Platform platform, TlsNetwork network, int decimals) {
+    public Monitor(Replica replica, Platform platform, TlsNetwork network, OpenFiles files, int decimals) {
         totals = new Totals.Watch(decimals);
         replica.follower().listen(totals);
         this.replica = replica;
@@ -58,6 +61,12 @@ public final class Monitor {
         loop = platform.loop("monitor");
         census = new Census(
                 loop, platform.network(), () -> replica.follower().status().certifiedTimeMillis());
+        this.files = files;
+        vitals = new VitalsExchange(
+                replica.follower().name(),
+                loop,
+                platform.network(),
+                () -> replica.follower().status().roster().committee());
         timeline = new Timeline(loop.wallMillis());
         lastCertificateNanos = loop.nanoTime() - TimeUnit.MILLISECONDS.toNanos(Stall.AFTER_MILLIS);
         replica.follower().listen(new Progress());
@@ -71,6 +80,7 @@ public final class Monitor {
             public void receive(Peer from, Message message) {
                 receiver.receive(from, message);
                 census.receive(from, message);
+                vitals.receive(from, message);
             }
 
             @Override
@@ -105,7 +115,9 @@ public final class Monitor {
                 replica.accountability().report(),
                 network.problems(),
                 namesOf(follower.roster(), census::isSilent),
-                namesOf(follower.roster(), census::isVoting));
+                namesOf(follower.roster(), census::isVoting),
+                files.waitNanos() / 1000,
+                new Speed(follower.roster().committee().members(), vitals.latest()));
     }
 
     /// Whether a quorum of other members has lately shown this node that it takes part in ordering.
@@ -129,12 +141,13 @@ public final class Monitor {
         return census.sightings();
     }
 
-    public Timeline timeline() {
-        return timeline;
+    /// Has the members send their vitals for the next few seconds, if they would not anyway.
+    public void wantVitals() {
+        vitals.want();
     }
 
-    long viewsGivenUp() {
-        return viewsGivenUp;
+    public Timeline timeline() {
+        return timeline;
     }
 
     void reportLatencyTo(LongConsumer millis) {
@@ -144,25 +157,19 @@ public final class Monitor {
     private void tick() {
         timeline.cut(loop.wallMillis());
         Observation seen = observe();
-        countViews(seen.ordering().term());
         Roster roster = seen.roster();
         // Without heartbeats, only asking shows who is there. Once answers are missed it goes on until they are back.
         if (seen.certificateAgeMillis() > TICK.toMillis() / 2
                 || !seen.absentMembers().isEmpty()) {
+            vitals.want();
             var _ = survey(roster.nodes().stream()
                     .filter(node -> roster.isSeated(node.name()))
                     .toList());
         }
+        OrderingReport.TermReport term = seen.ordering().term();
+        vitals.tick(term == null ? null : pulse.take(term, seen.diskWaitMicros()));
         log(Stall.diagnose(seen), seen);
-    }
-
-    private void countViews(OrderingReport.@Nullable TermReport term) {
-        if (term == null) return;
-        OrderingReport.TermReport before = lastTerm;
-        lastTerm = term;
-        if (before == null) return;
-        long total = viewsGivenUp + Math.max(0, term.view() - (before.epoch() == term.epoch() ? before.view() : 1));
-        viewsGivenUp = total;
+        logSlow(seen.speed().findings());
     }
 
     private void log(@Nullable Stall stall, Observation seen) {
@@ -172,6 +179,15 @@ public final class Monitor {
         if (stall == null)
             LOG.log(Level.INFO, "serving at height " + seen.follower().certifiedHeight());
         else LOG.log(Level.WARNING, "no progress: " + reason + ": " + stall.detail());
+    }
+
+    /// Only when another member or cause appears, since the figures change all the time.
+    private void logSlow(List<Speed.Slow> findings) {
+        for (Speed.Slow slow : findings) {
+            if (loggedSlow.stream().noneMatch(slow::isLike)) LOG.log(Level.WARNING, "slow: " + slow.detail());
+        }
+        if (findings.isEmpty() && !loggedSlow.isEmpty()) LOG.log(Level.INFO, "nothing is slow any more");
+        loggedSlow = findings;
     }
 
     private final class Progress implements FollowerListener {

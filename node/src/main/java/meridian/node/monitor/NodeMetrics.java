@@ -23,6 +23,7 @@ import meridian.transport.network.TlsNetwork;
 public final class NodeMetrics {
     private final Metrics metrics;
     private final Monitor monitor;
+    private final SpeedMetrics speed;
     private Observation seen;
     private List<Alarm> alarms = List.of();
 
@@ -30,6 +31,7 @@ public final class NodeMetrics {
         this.metrics = metrics;
         this.monitor = monitor;
         this.seen = monitor.observe();
+        speed = new SpeedMetrics(metrics);
         addProgress();
         addTotals();
         addCommittee();
@@ -48,6 +50,7 @@ public final class NodeMetrics {
     public synchronized Response scrape() {
         seen = monitor.observe();
         alarms = Alarm.raisedBy(seen);
+        speed.update(seen);
         return metrics.scrape();
     }
 
@@ -105,7 +108,6 @@ public final class NodeMetrics {
         voterGauge("quorum.round.trip.seconds", "To the nearest quorum", term -> term.quorumRoundTripNanos() / 1e9);
         voterGauge("clock.skew.seconds", "Ahead of the members' median clock", _ -> seen.clockSkewMillis() / 1e3);
         voterGauge("standbys.ready", "Standbys that are up to date and could take a seat", _ -> readyStandbys());
-        metrics.counter("views.skipped", "Views given up while this node voted", Tags.empty(), monitor::viewsGivenUp);
         gauge(
                 "seats.unfilled",
                 "Members that should have been replaced",
@@ -148,6 +150,7 @@ public final class NodeMetrics {
 
     private void addDisk(OpenFiles files) {
         metrics.counter("disk.written.bytes", "Bytes written", Tags.empty(), files::writtenBytes);
+        gauge("disk.wait.seconds", "Age of the oldest call that has not returned", now -> now.diskWaitMicros() / 1e6);
         metrics.counter("disk.syncs", "Syncs of files", Tags.empty(), files::syncs);
         metrics.counter("disk.sync.seconds", "Time spent in those syncs", Tags.empty(), () -> files.syncNanos() / 1e9);
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// @param silent the nodes that have left a question unanswered
 /// @param voting the members whose heartbeats show that they vote, which only another voter hears
 /// @param totals null until a block has been executed
+/// @param diskWaitMicros the age of its oldest call to the disk that has not returned
 public record Observation(
         @Nullable Totals totals,
         String name,
@@ -38,7 +39,9 @@ public record Observation(
         AuditReport audit,
         Map<String, String> unreachable,
         Set<String> silent,
-        Set<String> voting) {
+        Set<String> voting,
+        long diskWaitMicros,
+        Speed speed) {
     /// Heartbeats come many times a second.
     private static final long SILENT_NANOS = 1_500_000_000;
 
@@ -47,6 +50,7 @@ public record Observation(
     }
 
     /// The members that this node does not hear from. If it votes, that includes those that are up and do not vote.
+    /// One whose disk hangs can sign nothing, so it counts too.
     public List<Member> absentMembers() {
         return roster().committee().members().stream()
                 .filter(member -> !member.name().equals(name) && isAbsent(member.name()))
@@ -55,8 +59,12 @@ public record Observation(
 
     /// How many more members may fail before writes stop. Negative without a quorum.
     public int quorumMargin() {
-        int selfOut = roster().isSeated(name) && ordering.term() == null ? 1 : 0;
+        int selfOut = roster().isSeated(name) && (ordering.term() == null || hasHungDisk()) ? 1 : 0;
         return roster().committee().faults() - absentMembers().size() - selfOut;
+    }
+
+    boolean hasHungDisk() {
+        return diskWaitMicros >= Speed.HUNG_MICROS;
     }
 
     /// Whether the rules would let this standby replace a member that fails.
@@ -92,7 +100,7 @@ public record Observation(
     }
 
     private boolean isAbsent(String member) {
-        if (unreachable.containsKey(member)) return true;
+        if (unreachable.containsKey(member) || speed.hasHungDisk(member)) return true;
         return ordering.term() == null ? silent.contains(member) : !voting.contains(member);
     }
 }

@@ -28,6 +28,10 @@ public record Stall(String reason, String detail, List<String> call) {
         if (own != null) return own;
         boolean flowing = seen.certificateAgeMillis() < AFTER_MILLIS;
         if (flowing && seen.catchup().current()) return null;
+        if (seen.hasHungDisk()) {
+            String detail = "the disk of " + seen.name() + " has not answered for " + Speed.time(seen.diskWaitMicros());
+            return own("disk_hung", detail, seen);
+        }
         if (flowing || seen.catchup().transfer() != null) return catchingUp(seen);
         return ofTheCommittee(seen);
     }
@@ -64,7 +68,8 @@ public record Stall(String reason, String detail, List<String> call) {
         if (absent.size() > committee.faults()) {
             String count = "%d of %d members take part and %d are needed; missing: "
                     .formatted(committee.size() - absent.size(), committee.size(), committee.quorum());
-            String advice = absent.stream().filter(unheard.negate()).count() > committee.faults()
+            Predicate<Member> explained = unheard.or(member -> seen.speed().hasHungDisk(member.name()));
+            String advice = absent.stream().filter(explained.negate()).count() > committee.faults()
                     ? "; if those that are not voting are fenced, only the restart ceremony ('meridian restart') helps"
                     : "";
             return new Stall("no_quorum", count + explain(absent, seen) + advice, banksOf(absent));
@@ -122,6 +127,7 @@ public record Stall(String reason, String detail, List<String> call) {
 
     private static String cause(String member, Observation seen) {
         String problem = seen.unreachable().get(member);
+        if (problem == null && seen.speed().hasHungDisk(member)) return "disk hung";
         if (problem == null) return seen.silent().contains(member) ? "silent" : "not voting";
         return problem.startsWith("refused") ? problem : problem.split(":", 2)[0];
     }

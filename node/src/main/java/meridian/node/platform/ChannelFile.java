@@ -3,7 +3,6 @@ package meridian.node.platform;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static meridian.node.platform.FileDisk.attempt;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,22 +20,22 @@ final class ChannelFile implements Disk.File {
     private final Path path;
     private final FileChannel channel;
     private final OpenFiles files;
-    private final Runnable beforeRead;
+    private final FileDisk.Hooks hooks;
 
-    ChannelFile(Path path, OpenFiles files, Runnable beforeRead) throws IOException {
+    ChannelFile(Path path, OpenFiles files, FileDisk.Hooks hooks) throws IOException {
         this.path = path;
         this.files = files;
-        this.beforeRead = beforeRead;
+        this.hooks = hooks;
         this.channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), SecretFiles.ownerOnly());
         files.opened(this);
     }
 
     @Override
     public void read(long offset, ByteBuffer into) {
-        beforeRead.run();
+        hooks.beforeRead().run();
         for (long at = offset; into.hasRemaining(); ) {
             long from = at;
-            int read = attempt("read", path, () -> channel.read(nextStep(into), from));
+            int read = files.attempt("read", path, () -> channel.read(nextStep(into), from));
             if (read < 0) return;
             into.position(into.position() + read);
             at += read;
@@ -48,7 +47,7 @@ final class ChannelFile implements Disk.File {
         files.wrote(from.remaining());
         for (long at = offset; from.hasRemaining(); ) {
             long to = at;
-            int written = attempt("write", path, () -> channel.write(nextStep(from), to));
+            int written = files.attempt("write", path, () -> channel.write(nextStep(from), to));
             from.position(from.position() + written);
             at += written;
         }
@@ -60,18 +59,19 @@ final class ChannelFile implements Disk.File {
 
     @Override
     public long size() {
-        return attempt("measure", path, channel::size);
+        return files.attempt("measure", path, channel::size);
     }
 
     @Override
     public void truncate(long size) {
-        attempt("truncate", path, () -> channel.truncate(size));
+        files.attempt("truncate", path, () -> channel.truncate(size));
     }
 
     @Override
     public void sync() {
         long startNanos = System.nanoTime();
-        attempt("sync", path, () -> {
+        files.attempt("sync", path, () -> {
+            hooks.beforeSync().run();
             channel.force(false);
             return channel;
         });
@@ -81,7 +81,7 @@ final class ChannelFile implements Disk.File {
     @Override
     public void close() {
         files.closed(this);
-        attempt("close", path, () -> {
+        files.attempt("close", path, () -> {
             channel.close();
             return channel;
         });

@@ -3,7 +3,6 @@ package meridian.node.platform;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,39 +14,41 @@ import meridian.transport.process.SecretFiles;
 
 /// A folder of the file system. All that it creates is for its owner alone, since it holds keys and accounts.
 public final class FileDisk implements Disk {
+    /// What runs before each read and each sync of a file. Both may block, and the second counts as the disk's time.
+    public record Hooks(Runnable beforeRead, Runnable beforeSync) {}
+
     private final Path path;
     private final OpenFiles files;
-    private final Runnable beforeRead;
+    private final Hooks hooks;
 
-    private FileDisk(Path path, OpenFiles files, Runnable beforeRead) {
+    private FileDisk(Path path, OpenFiles files, Hooks hooks) {
         this.path = path;
         this.files = files;
-        this.beforeRead = beforeRead;
+        this.hooks = hooks;
     }
 
     /// The folder at `path`, created durably if it is missing.
     public static FileDisk at(Path path) {
-        return at(path, () -> {});
+        return at(path, new Hooks(() -> {}, () -> {}));
     }
 
-    /// The same, but every read of a file first runs `beforeRead`, which may block.
-    public static FileDisk at(Path path, Runnable beforeRead) {
-        return new FileDisk(path.toAbsolutePath(), new OpenFiles(), beforeRead).created();
+    public static FileDisk at(Path path, Hooks hooks) {
+        return new FileDisk(path.toAbsolutePath(), new OpenFiles(), hooks).created();
     }
 
     @Override
     public Disk folder(String name) {
-        return new FileDisk(path.resolve(name), files, beforeRead).created();
+        return new FileDisk(path.resolve(name), files, hooks).created();
     }
 
     @Override
     public File open(String name) {
-        return attempt("open", path.resolve(name), () -> new ChannelFile(path.resolve(name), files, beforeRead));
+        return files.attempt("open", path.resolve(name), () -> new ChannelFile(path.resolve(name), files, hooks));
     }
 
     @Override
     public List<String> list() {
-        return attempt("list", path, () -> {
+        return files.attempt("list", path, () -> {
             try (Stream<Path> entries = Files.list(path)) {
                 return entries.filter(Files::isRegularFile)
                         .map(file -> file.getFileName().toString())
@@ -60,17 +61,18 @@ public final class FileDisk implements Disk {
 
     @Override
     public void delete(String name) {
-        attempt("delete", path.resolve(name), () -> Files.deleteIfExists(path.resolve(name)));
+        files.attempt("delete", path.resolve(name), () -> Files.deleteIfExists(path.resolve(name)));
     }
 
     @Override
     public void rename(String from, String to) {
-        attempt("rename", path.resolve(from), () -> Files.move(path.resolve(from), path.resolve(to), ATOMIC_MOVE));
+        files.attempt(
+                "rename", path.resolve(from), () -> Files.move(path.resolve(from), path.resolve(to), ATOMIC_MOVE));
     }
 
     @Override
     public void sync() {
-        attempt("sync", path, () -> syncFolder(path));
+        files.attempt("sync", path, () -> syncFolder(path));
     }
 
     @Override
@@ -85,7 +87,7 @@ public final class FileDisk implements Disk {
 
     /// Syncs the parent also when the folder exists: the process that made it may have died before it could.
     private FileDisk created() {
-        attempt("create", path, () -> {
+        files.attempt("create", path, () -> {
             SecretFiles.createFolder(path);
             Path parent = path.getParent();
             return parent == null ? path : syncFolder(parent);
@@ -96,17 +98,5 @@ public final class FileDisk implements Disk {
     private static Path syncFolder(Path folder) throws IOException {
         DurableFiles.sync(folder);
         return folder;
-    }
-
-    interface Operation<T> {
-        T run() throws IOException;
-    }
-
-    static <T> T attempt(String verb, Path target, Operation<T> operation) {
-        try {
-            return operation.run();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot " + verb + " " + target + ": " + e.getMessage(), e);
-        }
     }
 }

@@ -4,6 +4,7 @@ import { plot } from "./plot.js";
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 3000;
 const LATE_MS = 2000;
+const SLOW = { disk: "slow disk", network: "slow network", late: "signs late" };
 
 const byId = (id) => document.getElementById(id);
 const number = (value) => Math.round(value).toLocaleString("en");
@@ -31,17 +32,31 @@ function showStatus(status) {
   byId("source").textContent = `as seen by ${status.name} of ${status.bank} · ledger ${status.ledger.slice(0, 16)}`;
   const stall = status.stalled;
   if (!stall && status.alarms.length) announce("late", "Certificates are flowing, but something needs attention.");
+  else if (!stall && status.slow.length) announce("late", "Certificates are flowing, but something is slow.");
   else if (!stall) announce("good", "Certificates are flowing.");
   else announce("bad", `No progress: ${stall.detail}.${stall.call.length ? ` Call ${stall.call.join(", ")}.` : ""}`);
-  byId("alarms").replaceChildren(...status.alarms.map((alarm) => element("li", "bad", alarm.detail)));
+  byId("alarms").replaceChildren(
+    ...status.alarms.map((alarm) => element("li", "bad", alarm.detail)),
+    ...status.slow.map((slow) => element("li", "late", slow.detail)),
+  );
   byId("height").textContent = number(status.height);
   byId("age").textContent = `${duration(status.certificate_age_ms)} ago`;
   byId("epoch").textContent = number(status.epoch);
 }
 
+function showStages(stages) {
+  const total = Object.values(stages).reduce((sum, ms) => sum + ms, 0);
+  const items = Object.entries(stages).map(([stage, ms]) => {
+    const share = Object.assign(element("meter", ""), { max: total, value: ms });
+    return element("li", "", stage, element("b", "", ms.toFixed(1)), share);
+  });
+  byId("stages").replaceChildren(...(items.length ? items : [element("li", "empty", "No transfers lately")]));
+}
+
 function condition(node) {
   if (node.role === "convicted") return ["bad", "convicted"];
   if (node.silent) return ["bad", "no answer"];
+  if (node.slow) return ["late", SLOW[node.slow.cause]];
   if (node.lag_ms === null) return ["late", "asking…"];
   return node.lag_ms >= LATE_MS ? ["late", `${duration(node.lag_ms)} behind`] : ["good", `lag ${duration(node.lag_ms)}`];
 }
@@ -87,7 +102,9 @@ function show({ status, nodes, samples, swaps, proofs }) {
   showStatus(status);
   const members = nodes.filter((node) => status.committee.includes(node.name));
   const others = nodes.filter((node) => !members.includes(node));
-  showNodes("committee", members);
+  const withSpeed = (node) => ({ ...node, slow: status.slow.find((slow) => slow.member === node.name) });
+  showStages(status.stages_ms);
+  showNodes("committee", members.map(withSpeed));
   showNodes("standbys", others.filter((node) => node.role !== "watcher"));
   showNodes("watchers", others.filter((node) => node.role === "watcher"));
   byId("margin").textContent = `${members.filter((node) => !node.silent).length} of ${members.length}`;

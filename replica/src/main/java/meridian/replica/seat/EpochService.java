@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -19,7 +20,9 @@ import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.protocol.message.MonitorMessage.Lateness;
 import meridian.protocol.proof.BatchProof;
+import meridian.protocol.stage.Stage;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Vote;
@@ -32,6 +35,7 @@ import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Waste;
 import meridian.replica.signing.Decision;
 import meridian.replica.signing.SigningGuard;
+import meridian.replica.stopwatch.Stopwatch;
 import meridian.replica.timing.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,7 @@ final class EpochService {
     private final Fetcher fetcher;
     private final Certifier certifier;
     private final Coalesced advancing;
+    private final Stopwatch stopwatch;
 
     /// An earlier life may have signed any result up to here.
     private final long signableBefore;
@@ -71,6 +76,8 @@ final class EpochService {
         this.execution = execution;
         this.feed = feed;
         node.health().watch(seat.others(), seat.now());
+        stopwatch = node.stopwatch();
+        stopwatch.enteredEpoch(seat.committee().size());
         Decision decided = guard.decided();
         signableBefore = decided == null ? 0 : decided.height();
         tellReach(standing.commit());
@@ -114,6 +121,7 @@ final class EpochService {
     void receive(Peer.Node from, ConsensusMessage message, long arrivedNanos) {
         int member = seat.committee().seatOf(from.name());
         if (member == Committee.NO_SEAT || member == seat.index()) return;
+        stopwatch.heard(member, message, arrivedNanos);
         if (message instanceof Proposal) node.arrivals().collect();
         switch (message) {
             case Committed(var commit) when commit.seat() == member -> certifier.count(commit, false);
@@ -190,6 +198,7 @@ final class EpochService {
         Commit commit = standing.commit();
         if (commit.epoch() != seat.epoch()) return;
         long nowNanos = seat.now();
+        stopwatch.ended(Stage.EXECUTE, commit.height(), nowNanos);
         Long sinceNanos = decidedNanos.get(commit.height());
         if (sinceNanos != null) node.load().executed(nowNanos - sinceNanos);
         decidedNanos.headMap(commit.height(), true).clear();
@@ -201,7 +210,12 @@ final class EpochService {
                 waste.bytes(keysChangedNanos != null
                         && nowNanos - keysChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
         tellReach(commit);
-        if (consensus.hasDecided(commit.block())) certifier.sign(commit, signed -> feed.push(signed, results));
+        if (consensus.hasDecided(commit.block())) {
+            certifier.sign(commit, signed -> {
+                feed.push(signed, results);
+                stopwatch.committed(seat.index(), commit.height(), seat.now());
+            });
+        }
     }
 
     private void tellReach(Commit executed) {
@@ -218,6 +232,7 @@ final class EpochService {
         Commit commit = certificate.statement();
         if (commit.epoch() != seat.epoch() || !certifier.advance(certificate)) return;
         consensus.certified(commit);
+        stopwatch.certified(commit.height(), seat.now());
         // A gateway sends on as soon as it has a certificate. If the pool waited for this node's own execution, it
         // would overflow while that lags, and as leader this node would starve the largest banks.
         if (commit.height() > tree.root().height())
@@ -239,13 +254,24 @@ final class EpochService {
                 node.load().syncNanos(),
                 seat.others().stream()
                         .map(peer -> node.health().report(peer, seat.now()))
+                        .toList(),
+                stopwatch.stages(),
+                IntStream.range(0, seat.committee().size())
+                        .mapToObj(this::latenessOf)
                         .toList());
+    }
+
+    private Lateness latenessOf(int member) {
+        Peer.Node peer = seat.peer(member);
+        long roundTripNanos = member == seat.index() ? 0 : node.health().roundTripNanos(peer);
+        return stopwatch.latenessOf(member, peer.name(), roundTripNanos, seat.now());
     }
 
     private final class Around implements Surroundings {
         @Override
         public void broadcast(ConsensusMessage message) {
             seat.broadcast(message);
+            stopwatch.sent(seat.index(), message, seat.now());
         }
 
         @Override
@@ -270,17 +296,22 @@ final class EpochService {
 
         @Override
         public void enteredView() {
+            stopwatch.enteredView();
             watch.enteredView();
         }
 
         @Override
         public void proposed(Link link) {
             hasUnreadProposal = true;
+            stopwatch.proposed(link.header(), node.batches()::get, link.proposedNanos());
+            if (link.header().descent().proposer() == consensus.leader())
+                stopwatch.votesDue(link.height(), link.proposedNanos());
             watch.proposed(link);
         }
 
         @Override
         public void notarized(Vote vote) {
+            stopwatch.ended(Stage.NOTARIZE, vote.height(), seat.now());
             watch.notarized(vote);
         }
 
@@ -293,6 +324,7 @@ final class EpochService {
         public void execute(Block block) {
             decidedNanos.put(block.height(), seat.now());
             execution.finalized(block);
+            stopwatch.finalized(block, seat.now());
         }
 
         @Override

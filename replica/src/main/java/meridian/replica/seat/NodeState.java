@@ -13,6 +13,7 @@ import meridian.replica.liveness.Timeouts;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
+import meridian.replica.stopwatch.Stopwatch;
 import meridian.replica.timing.Timing;
 
 /// What ordering keeps from one epoch to the next. Confined to the ordering loop.
@@ -29,7 +30,8 @@ record NodeState(
         Silence silence,
         PeerHealth health,
         Set<PublicKey> cheats,
-        Map<Doubt, Long> viewChanges) {
+        Map<Doubt, Long> viewChanges,
+        Stopwatch stopwatch) {
 
     static NodeState of(Timing timing, Arrivals arrivals) {
         var load = new Load(timing);
@@ -43,6 +45,7 @@ record NodeState(
                 new Silence(timing),
                 new PeerHealth(timing),
                 new HashSet<>(),
-                new EnumMap<>(Doubt.class));
+                new EnumMap<>(Doubt.class),
+                new Stopwatch());
     }
 }

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Doubt;
+import meridian.protocol.message.MonitorMessage.Lateness;
+import meridian.protocol.stage.StageTotals;
 import meridian.replica.liveness.PeerHealth;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ public record OrderingReport(
     /// The epoch in which this node votes.
     ///
     /// @param others every member but this node
+    /// @param stages since the node started
+    /// @param lateness of every member, this node included
     public record TermReport(
             long epoch,
             long view,
@@ -35,5 +39,7 @@ public record OrderingReport(
             long sinceCertificateNanos,
             long quorumRoundTripNanos,
             long syncNanos,
-            List<PeerHealth.Report> others) {}
+            List<PeerHealth.Report> others,
+            StageTotals stages,
+            List<Lateness> lateness) {}
 }

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import meridian.client.ClientSettings;
 import meridian.gateway.GatewayProcess;
 import meridian.gateway.GatewaySettings;
@@ -70,6 +72,7 @@ final class SmallLedger implements AutoCloseable {
     private final Map<String, Address> http = new HashMap<>();
     private final Map<String, String> tokens = new HashMap<>();
     private final Map<String, AutoCloseable> running = new HashMap<>();
+    private final Map<String, Duration> syncDelays = new ConcurrentHashMap<>();
     private int nextPort = TestPorts.freeBase();
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -172,9 +175,26 @@ final class SmallLedger implements AutoCloseable {
                 process,
                 process.equals(GATEWAY)
                         ? GatewayProcess.start(settingsOf(process), ClientSettings.DEFAULT)
-                        : NodeProcess.start(NodeSettings.read(settingsOf(process)), genesis, new Ports() {}, cause -> {
-                            throw new AssertionError(process + " stopped: " + cause);
-                        }));
+                        : NodeProcess.start(
+                                NodeSettings.read(settingsOf(process)), genesis, portsOf(process), cause -> {
+                                    throw new AssertionError(process + " stopped: " + cause);
+                                }));
+    }
+
+    /// Adds this much to each of the node's syncs, also to one that is under way.
+    void delaySyncs(String node, Duration delay) {
+        syncDelays.put(node, delay);
+    }
+
+    private Ports portsOf(String node) {
+        return new Ports() {
+            @Override
+            public void beforeSync() {
+                long startNanos = System.nanoTime();
+                while (System.nanoTime() - startNanos
+                        < syncDelays.getOrDefault(node, Duration.ZERO).toNanos()) LockSupport.parkNanos(5_000_000);
+            }
+        };
     }
 
     void stop(String process) throws Exception {

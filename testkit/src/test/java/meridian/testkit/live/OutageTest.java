@@ -104,6 +104,8 @@ class OutageTest {
         JsonNode result = JsonMapper.shared().readTree(out);
         assertTrue(result.path("checked").asBoolean(), out);
         assertEquals(200, result.path("certified").asLong(), out);
+        assertTrue(result.path("stages_ms").path("notarize").asDouble(0) > 0, out);
+        assertTrue(result.path("view_changes").isObject(), out);
         cluster.run("pay B03-1 B04-1 0.01").succeeded();
     }
 }
