@@ -70,6 +70,10 @@ final class Fitness {
         return running() - wokenNanos < LOOKING_NANOS;
     }
 
+    long lookingUntilNanos() {
+        return wokenNanos + LOOKING_NANOS;
+    }
+
     /// Notes that the loop runs, so that one whose ticks are late because it is busy is not taken for frozen. Returns
     /// the time.
     long running() {

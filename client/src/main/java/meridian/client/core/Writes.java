@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
 ///
 /// A refusal says that this attempt was never sent. It also tells the caller that the gateway knows of no other, so one
-/// whose knowledge may be old says `pending` in its place.
+/// that has just woken looks first, and one that has seen another's work says `pending` in its place.
 final class Writes {
     /// Beyond those queued: room for a full window, and for retries that wait on it.
     private static final int WAITING_BEYOND_QUEUE = 500_000;
@@ -23,11 +23,14 @@ final class Writes {
     /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
     private static final int INDEX_SLACK = 5;
 
+    private record Held(Submission submission, long untilNanos) {}
+
     private final Environment environment;
     private final Tenure tenure;
     private final Fitness fitness;
     private final Consumer<Submission> forward;
     private final Callers callers;
+    private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Turns turns = new Turns();
 
     Writes(Environment environment, Tenure tenure, Fitness fitness, Consumer<Submission> forward) {
@@ -55,10 +58,19 @@ final class Writes {
     /// A new life knows no label, since its opening may have voided the writes.
     void lifeEnded() {
         turns = new Turns();
+        held.clear();
     }
 
     void tick() {
         turns.forgetDepartedCallers();
+        long now = environment.loop().nanoTime();
+        if (held.isEmpty() || held.element().untilNanos - now > 0) return;
+        while (!held.isEmpty() && held.element().untilNanos - now <= 0) {
+            Submission submission = held.remove().submission;
+            if (isAdmitting()) admitWithFollowers(submission);
+            callers.update(submission);
+        }
+        tenure.outbox().flush();
     }
 
     void readmitWaiting() {
@@ -112,12 +124,15 @@ final class Writes {
         return fitness.isStuck() ? Reasons.CHAIN_STUCK : Reasons.TIMEOUT;
     }
 
-    /// Admits a submission, and then those that waited for their turn behind it.
+    /// One that would be turned away on old news waits until there has been time for new, and all later ones behind it.
     private void admit(Submission submission) {
-        if (tenure.state() != WRITING) {
-            forward.accept(submission);
-            return;
-        }
+        if (tenure.state() != WRITING) forward.accept(submission);
+        else if (held.isEmpty() && !(fitness.hasJustWoken() && isFull())) admitWithFollowers(submission);
+        else held.add(new Held(submission, fitness.lookingUntilNanos()));
+    }
+
+    /// Admits a submission, and then those that waited for their turn behind it.
+    private void admitWithFollowers(Submission submission) {
         List<Submission> next = admitInTurn(submission);
         if (next.isEmpty()) return;
         var due = new ArrayDeque<>(next);
@@ -160,13 +175,15 @@ final class Writes {
     }
 
     private @Nullable Denial denial() {
-        Outbox outbox = tenure.outbox();
-        int backlog = outbox.queuedOperations() + tenure.chain().unindexedOperations() / INDEX_SLACK;
-        boolean isFull = backlog >= environment.settings().maxQueuedOperations() || outbox.isBackedUp();
-        if (!isFull && fitness.hasQuorum()) return null;
         // To sign is always safe, and is the quickest look: if another gateway has taken over, the batch is void.
-        if (fitness.hasJustWoken()) return isFull ? new Denial(Status.PENDING, Reasons.OVERLOADED) : null;
+        if (!isFull() && (fitness.hasQuorum() || fitness.hasJustWoken())) return null;
         Status status = tenure.mayBeSuperseded() ? Status.PENDING : Status.REFUSED;
         return new Denial(status, fitness.hasQuorum() ? Reasons.OVERLOADED : Reasons.NO_QUORUM);
+    }
+
+    private boolean isFull() {
+        Outbox outbox = tenure.outbox();
+        int backlog = outbox.queuedOperations() + tenure.chain().unindexedOperations() / INDEX_SLACK;
+        return backlog >= environment.settings().maxQueuedOperations() || outbox.isBackedUp();
     }
 }

@@ -107,6 +107,28 @@ class TrueAnswersTest {
     }
 
     @Test
+    void aWokenWriterThatIsFullLooksAndThenRefusesOnlyWhatIsNew() {
+        SimGateway spare = bank.addSpare();
+        consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
+        overload().run();
+        writer.pause();
+        consortium.runFor(ofSeconds(1));
+        writer.resume();
+        assertEquals(
+                Status.REFUSED,
+                await(writer.submit(transfer(), null, ofSeconds(3))).status());
+
+        writer.pause();
+        Operation paid = transfer();
+        assertTrue(await(spare.submit(paid, null, ofSeconds(3))).isApplied());
+        consortium.runFor(ofSeconds(1));
+        consortium.network().delay(envelope -> envelope.isTo(writer), ofMillis(100));
+        var resend = writer.submit(paid, null, ofSeconds(3));
+        writer.resume();
+        assertEquals(Status.APPLIED, await(resend).status());
+    }
+
+    @Test
     void twoGatewaysThatEachAcceptedAnIdDoNotBothCallItNew() {
         SimGateway spare = bank.addSpare();
         Operation transfer = transfer();
