@@ -3,21 +3,24 @@ import { test } from "node:test";
 import { parseGenesis, Unproven, verify } from "../../src/index.js";
 import { genesis, vector, vectorsIn } from "../vectors.js";
 
-for (const name of vectorsIn("valid")) {
-  test(`${name} proves its claims, and no longer does with any field changed or missing`, () => {
-    const file = JSON.parse(vector(name));
-    const proven = verify(vector(name), genesis);
-    assert.equal(proven.format, file.format);
-    for (const [field, value] of Object.entries(file).filter(([field]) => field !== "summary")) {
-      for (const changed of [undefined, typeof value === "number" ? value + 1 : `${value}00`]) {
-        assert.throws(() => verify(JSON.stringify({ ...file, [field]: changed }), genesis), Unproven, field);
+for (const folder of ["", "2/"]) {
+  const genesis = parseGenesis(vector(`${folder}genesis.json`));
+  for (const name of vectorsIn(`${folder}valid`)) {
+    test(`${name} proves its claims, and no longer does with any field changed or missing`, () => {
+      const file = JSON.parse(vector(name));
+      const proven = verify(vector(name), genesis);
+      assert.equal(proven.format, file.format);
+      for (const [field, value] of Object.entries(file).filter(([field]) => field !== "summary")) {
+        for (const changed of [undefined, typeof value === "number" ? value + 1 : `${value}00`]) {
+          assert.throws(() => verify(JSON.stringify({ ...file, [field]: changed }), genesis), Unproven, field);
+        }
       }
-    }
-  });
-}
+    });
+  }
 
-for (const name of vectorsIn("invalid")) {
-  test(`${name} is refused`, () => assert.throws(() => verify(vector(name), genesis), Unproven));
+  for (const name of vectorsIn(`${folder}invalid`)) {
+    test(`${name} is refused`, () => assert.throws(() => verify(vector(name), genesis), Unproven));
+  }
 }
 
 for (const [name, field] of [

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,24 +22,35 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
-/// here. `-Dmeridian.writeVectors` writes them again.
+/// here. Those of the first release never change, and `-Dmeridian.writeVectors` writes those of version 2 again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
+    private static final Path SECOND_FOLDER = FOLDER.resolve("2");
 
     @Test
     void filesMadeEarlierAndFilesMadeNowGetTheirVerdicts() throws IOException {
         Map<String, byte[]> fresh = Vectors.all();
-        var stored = new TreeMap<String, byte[]>();
-        for (var vector : fresh.entrySet()) {
-            Path file = FOLDER.resolve(vector.getKey());
-            if (Boolean.getBoolean("meridian.writeVectors")) {
+        if (Boolean.getBoolean("meridian.writeVectors")) {
+            for (var vector : fresh.entrySet()) {
+                Path file = SECOND_FOLDER.resolve(vector.getKey());
                 Files.createDirectories(file.getParent());
                 Files.write(file, vector.getValue());
             }
-            stored.put(vector.getKey(), Files.readAllBytes(file));
         }
         assertVerdicts(new TreeMap<>(fresh));
-        assertVerdicts(stored);
+        assertVerdicts(storedIn(FOLDER));
+        assertVerdicts(storedIn(SECOND_FOLDER));
+    }
+
+    private static NavigableMap<String, byte[]> storedIn(Path folder) throws IOException {
+        var stored = new TreeMap<>(Map.of("genesis.json", Files.readAllBytes(folder.resolve("genesis.json"))));
+        for (String verdict : List.of("valid", "invalid")) {
+            try (var files = Files.list(folder.resolve(verdict))) {
+                for (Path file : files.toList())
+                    stored.put(verdict + "/" + file.getFileName(), Files.readAllBytes(file));
+            }
+        }
+        return stored;
     }
 
     private static void assertVerdicts(NavigableMap<String, byte[]> vectors) {
