@@ -148,7 +148,7 @@ public final class NodeProcess implements AutoCloseable {
                 settings.name(),
                 identity,
                 this::openingBalances,
-                OrderingSettings.DEFAULT,
+                OrderingSettings.DEFAULT.with(settings.timing()),
                 settings.follower());
     }
 

@@ -26,6 +26,7 @@ final class Pulse {
                         .map(stage -> Math.round(lately.meanSecondsIn(stage) * 1e6))
                         .toList();
         List<Lateness> members = now.lateness().stream()
+                .filter(_ -> reports.size() > REPORTS / 2) // Or a term's first moment would be its median.
                 .map(member -> Medians.lateness(
                         member.member(),
                         reports.stream().map(TermReport::lateness).toList()))

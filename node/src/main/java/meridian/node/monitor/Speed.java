@@ -109,6 +109,7 @@ public record Speed(List<Member> members, Map<String, Vitals> vitals) {
             return slow(Cause.DISK, member, "has a slow disk: a sync takes ", own.syncMicros());
         if (seen.roundTripMicros() >= FAR_MICROS)
             return slow(Cause.NETWORK, member, "has a slow network: a round trip takes ", seen.roundTripMicros());
+        if (seen.voteMicros() >= HUNG_MICROS) return slow(Cause.LATE, member, "has not voted for ", seen.voteMicros());
         if (seen.voteMicros() >= LATE_MICROS) return slow(Cause.LATE, member, "votes late, by ", seen.voteMicros());
         if (seen.commitMicros() >= LATE_MICROS)
             return slow(Cause.LATE, member, "signs results late, by ", seen.commitMicros());

@@ -48,7 +48,8 @@ final class SpeedMetrics {
         if (term != null) stages = term.stages();
         viewChanges = seen.ordering().viewChanges();
         Vitals own = seen.speed().vitals().get(seen.name());
-        List<Lateness> members = term == null ? List.of() : own == null ? term.lateness() : own.members();
+        List<Lateness> members = own == null ? List.of() : own.members();
+        if (members.isEmpty() && term != null) members = term.lateness();
         show(voteLateness, members, Lateness::voteMicros);
         show(commitLateness, members, Lateness::commitMicros);
         show(roundTrips, members, Lateness::roundTripMicros);
