@@ -63,10 +63,12 @@ final class LiarsRun {
     private Counts playBesideLiars() {
         if (dice.chance(0.6)) cabal.own(consortium.bank(0));
         cabal.recruit(liars());
-        Traffic traffic = consortium.startTraffic((double) dice.scale(2, 100));
+        // Only a short run can afford so many payments that blocks follow each other without a pause.
+        boolean isLong = dice.chance(0.1);
+        Traffic traffic = consortium.startTraffic(isLong || dice.chance(0.4) ? (double) dice.scale(1, 30) : 150);
         var customers = new Customers(consortium, dice.fork());
         customers.start();
-        consortium.runFor(dice.chance(0.1) ? dice.millis(3000, 15_000) : dice.millis(300, 1000));
+        consortium.runFor(isLong ? dice.millis(3000, 15_000) : dice.millis(200, 600));
         Duration longestWait = customers.finish();
         requireBoundedMemory();
         traffic.stop();

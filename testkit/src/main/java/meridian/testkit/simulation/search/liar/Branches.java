@@ -75,7 +75,8 @@ final class Branches {
     }
 
     static boolean censors(Taste censorship, Batch batch) {
-        return censorship.likes("bank " + batch.bank(), 0.35);
+        return batch.bank() == censorship.pick("victim", List.of(0, 1, 1, 2, 2))
+                || censorship.hasQuirk("bank " + batch.bank(), 0.3);
     }
 
     static boolean censorsActs(Taste censorship) {
@@ -86,7 +87,8 @@ final class Branches {
     List<Message> compose(Taste taste) {
         if (notebook.proposed.isEmpty()) return List.of();
         BlockHeader newest = notebook.proposed.getLast();
-        Root root = taste.pick("root", List.of(Root.values()));
+        Root root =
+                taste.likes("builds on the newest", 0.25) ? Root.ON_NEWEST : taste.pick("root", List.of(Root.values()));
         BlockHeader parent = parent(root, newest, taste.dice());
         int proposer =
                 parent == null ? newest.descent().proposer() : parent.descent().successor();
@@ -188,7 +190,7 @@ final class Branches {
     private List<Hash> batches(Set<Object> listed, Taste taste) {
         var batches = new ArrayList<Batch>();
         if (taste.likes("waiting", 0.85)) {
-            boolean all = taste.likes("censored too", 0.6);
+            boolean all = taste.likes("censored too", 0.8);
             notebook.unorderedBatches.stream()
                     .filter(batch -> !listed.contains(batch.hash()) && (all || !censors(censorship, batch)))
                     .sorted(Comparator.comparingLong(batch -> batch.header().sequence()))
@@ -207,7 +209,7 @@ final class Branches {
 
     private List<Bytes> acts(Set<Object> listed, Taste taste) {
         var acts = new ArrayList<Bytes>();
-        if (taste.likes("waiting", 0.85) && (taste.likes("censored too", 0.6) || !censorsActs(censorship)))
+        if (taste.likes("waiting", 0.85) && (taste.likes("censored too", 0.8) || !censorsActs(censorship)))
             notebook.unorderedActs.stream().filter(act -> !listed.contains(act)).forEach(acts::add);
         if (taste.hasQuirk("old", 0.15)) addOld(notebook.acts, acts, taste);
         if (taste.hasQuirk("junk", 0.15)) {

@@ -14,7 +14,6 @@ import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.TokenBucket;
-import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
@@ -31,10 +30,12 @@ public final class Cabal {
     private static final int BYTES_PER_SECOND = 24 << 20;
 
     /// What a message counts for at least.
-    private static final int MESSAGE_BYTES = 4 << 10;
+    private static final int MESSAGE_BYTES = 1 << 10;
 
     final Notebook notebook = new Notebook();
     final Keys keys = new Keys();
+
+    /// Only for composed blocks: their replicas never get to order these.
     final List<Batch> ownBatches = new ArrayList<>();
 
     private final Consortium consortium;
@@ -93,20 +94,15 @@ public final class Cabal {
         return true;
     }
 
-    void sent(String liar, Peer to, Message message) {
-        Proposal proposal = switch (message) {
-            case Proposal it -> it;
-            case FoundBlock found -> found.proposal();
-            default -> null;
-        };
-        if (proposal == null) return;
+    /// @param unasked whether it went as a proposal, and not in an answer that its receiver may not have wanted
+    void showed(String liar, Peer to, Proposal proposal, boolean unasked) {
         notebook.signatures.put(proposal.header().hash(), proposal.signature());
         var committee = consortium.committee();
         boolean toHonestMember = to instanceof Peer.Node(String name)
                 && consortium.roster().isSeated(name)
                 && consortium.checker().trusts(name);
         if (toHonestMember
-                && message instanceof Proposal
+                && unasked
                 && committee.seatOf(liar) == proposal.seat()
                 && proposal.signed().isValid(consortium.domain(), committee)) rivals.shown(liar, proposal.header());
     }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
@@ -17,11 +19,14 @@ import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.protocol.message.Doubt;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
+import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.adversary.Adversary;
@@ -38,12 +43,15 @@ final class Composer implements Adversary {
         OF_EVERY_HONEST_LEADER
     }
 
+    private record Place(long epoch, Rank rank, int proposer) {}
+
     final Cabal cabal;
     private final String name;
     private final Taste taste;
     private final Taste lasting;
     private final Taste censorship;
     private final List<Habit> habits;
+    private final Map<Place, Hash> signed = new HashMap<>();
 
     /// The share of the kinds of message that it ignores, and of those that it holds back from some or all.
     private final double deafness;
@@ -113,7 +121,7 @@ final class Composer implements Adversary {
         if (lasting.hasQuirk("ignores " + kindOf(message), deafness)) return false;
         return switch (message) {
             case Submit(var batch) -> !Branches.censors(censorship, batch);
-            case RelayedBatch(var batch) -> !Branches.censors(censorship, batch);
+            case RelayedBatch(var batch) -> !Branches.censors(censorship, batch) && !cabal.ownBatches.contains(batch);
             case OfferAct _ -> !Branches.censorsActs(censorship);
             case WantBlock(var block)
             when taste.likes("lends blocks", 0.8) -> {
@@ -153,8 +161,25 @@ final class Composer implements Adversary {
             hands().after(Duration.of(delayMicros, ChronoUnit.MICROS), () -> send(to, message, 0));
             return;
         }
-        cabal.sent(name, to, message);
+        Proposal proposal = proposalIn(message);
+        if (proposal != null && !maySign(proposal.header())) {
+            hands().send(to, new FoundBlock(proposal.header(), null));
+            return;
+        }
+        if (proposal != null) cabal.showed(name, to, proposal, message instanceof Proposal);
         hands().send(to, message);
+    }
+
+    /// Most liars want to keep their seat, and know better than to sign two blocks at one height.
+    private boolean maySign(BlockHeader block) {
+        var place = new Place(block.epoch(), block.rank(), block.descent().proposer());
+        return signed.computeIfAbsent(place, _ -> block.hash()).equals(block.hash())
+                || lasting.likes("is reckless", 0.25);
+    }
+
+    private static @Nullable Proposal proposalIn(Message message) {
+        if (message instanceof FoundBlock found) return found.proposal();
+        return message instanceof Proposal proposal ? proposal : null;
     }
 
     private void holdBack(Peer to, Message message, Taste kind) {
@@ -173,15 +198,20 @@ final class Composer implements Adversary {
     }
 
     private Heartbeat withDoubts(Heartbeat beat) {
-        boolean suspects = switch (doubts()) {
-            case HONEST -> beat.suspects();
-            case NEVER -> false;
-            case OF_EVERY_HONEST_LEADER -> !isLedByALiar();
+        Doubt doubt = switch (doubts()) {
+            case HONEST -> beat.doubt();
+            case NEVER -> Doubt.NONE;
+            case OF_EVERY_HONEST_LEADER -> isLedByALiar() ? Doubt.NONE : lasting.pick("cause", List.of(Doubt.values()));
         };
+        long skips = beat.skips();
+        for (int seat = 0; seat < hands().roster().committee().size() && lasting.likes("rigs the turns", 0.5); seat++)
+            skips = cabal.keys.holds(seat) ? skips & ~(1L << seat) : skips | 1L << seat;
         return new Heartbeat(
                 beat.epoch(),
                 beat.view(),
-                suspects,
+                doubt,
+                skips,
+                beat.windowBytes(),
                 beat.certifiedHeight(),
                 beat.sentNanos(),
                 beat.echoNanos(),
@@ -190,7 +220,7 @@ final class Composer implements Adversary {
 
     private void lendBlock(Peer to, Hash block) {
         BlockHeader header = cabal.notebook.header(block);
-        for (int left = ANCESTORS_LENT; header != null && left > 0; left--) {
+        for (long left = taste.scale("blocks lent", 2, ANCESTORS_LENT); header != null && left > 0; left--) {
             lie(to, new FoundBlock(header, signatureToLend(header)), 0);
             header =
                     header.height() > cabal.notebook.executedHeight + 1 ? cabal.notebook.header(header.parent()) : null;

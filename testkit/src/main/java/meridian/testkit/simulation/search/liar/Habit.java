@@ -110,10 +110,12 @@ final class Habit {
         long delayMicros = 0;
         if (taste.hasQuirk("is late", 0.25))
             delayMicros = (taste.likes("unevenly", 0.5) ? peer : taste).scale("micros", 500, 1_000_000);
-        long gapMicros = taste.likes("leaves gaps", 0.5) ? taste.scale("gap micros", 100, 10_000) : 0;
-        for (Message message : taste.likes("backwards", 0.5) ? messages.reversed() : messages) {
-            liar.lie(to, message, delayMicros);
-            delayMicros += gapMicros;
+        long gapMicros = taste.likes("leaves gaps", 0.8) ? taste.scale("gap micros", 200, 5000) : 0;
+        for (long left = taste.scale("times", 1, 4); left > 0; left--) {
+            for (Message message : taste.likes("backwards", 0.5) ? messages.reversed() : messages) {
+                liar.lie(to, message, delayMicros);
+                delayMicros += gapMicros;
+            }
         }
     }
 
