@@ -1,9 +1,9 @@
 /*
  * The voting rules of one epoch, and what a fork proves.
  *
- * Liars have no state: each has signed every statement, so a quorum needs only QUORUM - LIARS
+  * Liars have no state: each has signed every statement, so a quorum needs only QUORUM - LIARS
  * honest signatures. Every leader may lie, so a block with any parent appears whenever an honest
- * member is willing to vote for it. A member may act on any certificate that exists, or never
+ * member is willing to vote for it, and it does not matter whose turn it is. A member may act on any certificate that exists, or never
  * act, which covers every delay, loss, partition and timeout.
  *
  * Steps inside a view interleave freely, but views run one after the other. That loses no
@@ -25,8 +25,8 @@
 #endif
 
 /* -DWITHOUT=NAME removes one rule. */
-#define RISING_HEIGHT 1
-#define PARENT_IN_VIEW 2
+#define NOTARIZE_ON_CHAIN 1
+#define FINALIZE_ON_CHAIN 2
 #define FIRST_VOTE_ONLY 3
 #define PARENT_NOTARIZED 4
 #define PARENT_AT_LOCK 5
@@ -57,7 +57,7 @@ byte notarized = 1, finalized = 1;
 byte view = 1;
 byte floor; /* the lowest "highest lock" of any nullification of the previous view */
 
-/* Each honest member's marks. */
+/* Each honest member's marks. lastVote is the end of the one chain that it backs in the view. */
 byte lastVote[HONEST], lock[HONEST], lastCommit[HONEST];
 byte nullifiedWith[HONEST] = NONE;
 
@@ -71,8 +71,9 @@ hidden byte i, j, count, spare;
 #define countSigners(signed, block) \
   count = 0; for (i : 0 .. HONEST - 1) { count = count + HAS(signed[i], block) }
 
-#define checkTwoBlocks(signed) \
-  for (i : 1 .. BLOCKS) { assert(!(HAS(signed[m], i) && i != b && RANK(i) == RANK(b))) }
+/* The offences "two blocks" and "two branches". */
+#define checkOneChain() \
+  for (i : 1 .. BLOCKS) { assert(!(HAS(notarizes[m] | finalizes[m], i) && CONFLICT(i, b))) }
 
 inline checkFinalizeAndSkip() {
   assert(nullifiedWith[m] == NONE || nullifiedWith[m] >= highestFinalize[m])
@@ -98,15 +99,12 @@ inline sortMembers() {
   skip
 }
 
-#define AFTER_OWN_VOTE(p) (lastVote[m] != BASE && p == lastVote[m])
-#define AFTER_NOTARIZED(p) (viewOf[p] == view && NEEDS(PARENT_IN_VIEW, HAS(notarized, p)))
+#define CONTINUES_CHAIN(p) (viewOf[p] == view && NEEDS(NOTARIZE_ON_CHAIN, p == lastVote[m]))
 #define OPENS_VIEW(p) (viewOf[p] < view \
   && NEEDS(FIRST_VOTE_ONLY, lastVote[m] == BASE) \
   && NEEDS(PARENT_NOTARIZED, HAS(notarized, p)) \
   && NEEDS(PARENT_AT_LOCK, RANK(p) >= floor))
-#define MAY_EXTEND(p) (nullifiedWith[m] == NONE \
-  && NEEDS(RISING_HEIGHT, heightOf[p] >= heightOf[lastVote[m]]) \
-  && (AFTER_OWN_VOTE(p) || AFTER_NOTARIZED(p) || OPENS_VIEW(p)))
+#define MAY_EXTEND(p) (nullifiedWith[m] == NONE && (CONTINUES_CHAIN(p) || OPENS_VIEW(p)))
 
 inline proposeChild() {
   viewOf[blocks] = view;
@@ -118,20 +116,23 @@ inline proposeChild() {
 }
 
 inline notarize() {
-  checkTwoBlocks(notarizes);
+  checkOneChain();
   ADD(notarizes[m], b);
   lastVote[m] = b;
   countSigners(notarizes, b);
   WHEN(count >= NEEDED, ADD(notarized, b))
 }
 
+#define JOINS_ABOVE (lastVote[m] == BASE || EXTENDS(b, lastVote[m]))
 #define MAY_FINALIZE (viewOf[b] == view \
+  && NEEDS(FINALIZE_ON_CHAIN, JOINS_ABOVE || EXTENDS(lastVote[m], b)) \
   && NEEDS(SILENT_AFTER_NULLIFY, nullifiedWith[m] == NONE) \
   && NEEDS(FINALIZE_NOTARIZED, HAS(notarized, b)) \
   && NEEDS(FINALIZE_ABOVE_LOCK, RANK(b) > lock[m]))
 
 inline finalize() {
-  checkTwoBlocks(finalizes);
+  checkOneChain();
+  WHEN(JOINS_ABOVE, lastVote[m] = b);
   ADD(finalizes[m], b);
   lock[m] = RANK(b);
   WHEN(RANK(b) > highestFinalize[m], highestFinalize[m] = RANK(b));
@@ -209,6 +210,7 @@ init {
        :: d_step { blocks <= BLOCKS && MAY_EXTEND(b) -> proposeChild(); notarize() }
        :: d_step { viewOf[b] == view && MAY_EXTEND(parentOf[b]) -> notarize() }
        :: d_step { MAY_FINALIZE -> finalize() }
+       :: d_step { viewOf[b] == view && HAS(finalized, b) && JOINS_ABOVE -> lastVote[m] = b }
        :: d_step { b == BASE && nullifiedWith[m] == NONE -> nullify() }
        :: else
        fi;

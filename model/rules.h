@@ -6,6 +6,6 @@
 #define NEEDS(rule, condition) (!KEPT(rule) || (condition))
 
 #define BIT(element) (1 << (element))
-#define HAS(set, element) ((set >> (element)) & 1)
+#define HAS(set, element) (((set) >> (element)) & 1)
 #define ADD(set, element) set = set | BIT(element)
 #define WHEN(condition, action) if :: (condition) -> action :: else fi

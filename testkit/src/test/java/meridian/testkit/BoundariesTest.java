@@ -89,6 +89,29 @@ class BoundariesTest {
     }
 
     @Test
+    void orderingsPoliciesOnlyAnswerAndItsMechanismKnowsNoTime() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(inReplica("liveness", "availability", "flow", "timing"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "meridian.protocol.port..", "meridian.replica.signing..", "meridian.replica.consensus..")
+                .check(CODE);
+        noClasses()
+                .that()
+                .resideInAnyPackage(inReplica("consensus"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.time..",
+                        "meridian.protocol.port..",
+                        "meridian.replica.timing..",
+                        "meridian.replica.liveness..")
+                .check(CODE);
+    }
+
+    @Test
     void theSharedPipelineKnowsNothingOfVotingOrAuditing() {
         noClasses()
                 .that()

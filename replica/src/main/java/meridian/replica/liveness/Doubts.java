@@ -49,10 +49,12 @@ public final class Doubts {
         return nullifiers.size() + others > faults;
     }
 
-    /// The reason that most members gave last, or [Doubt#NONE] if this node heard none.
-    public Doubt cause() {
+    /// The reason that most members have lately given, or [Doubt#NONE] if this node heard none.
+    public Doubt cause(long nowNanos) {
         var counts = new EnumMap<Doubt, Integer>(Doubt.class);
-        bySeat.values().forEach(raised -> counts.merge(raised.doubt(), 1, Integer::sum));
+        bySeat.values().stream()
+                .filter(raised -> isRecent(raised, nowNanos))
+                .forEach(raised -> counts.merge(raised.doubt(), 1, Integer::sum));
         return counts.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)

@@ -45,8 +45,9 @@ public final class Silence {
     /// When the leader must be heard again, if it is bound to beat.
     public OptionalLong deadlineNanos(long lagNanos) {
         if (seat == Committee.NO_SEAT || !isBound()) return OptionalLong.empty();
-        return OptionalLong.of(
-                heardNanos + Math.max(timing.nanos(Span.SILENCE), 3 * usualPauseNanos(heardNanos) / 2) + lagNanos);
+        return OptionalLong.of(heardNanos
+                + Math.max(timing.nanos(Span.SILENCE), usualPauseNanos(heardNanos) + timing.nanos(Span.JITTER))
+                + lagNanos);
     }
 
     private boolean isBound() {

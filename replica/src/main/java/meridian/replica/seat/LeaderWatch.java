@@ -41,6 +41,9 @@ final class LeaderWatch {
     private long viewNanos;
     private boolean awaitsSilence;
 
+    /// Why this node left the view. Doubts that come later are mostly the effect of that.
+    private Doubt cause = Doubt.NONE;
+
     /// Whose turn it is by the final chain, and so who answers for the view's end.
     private int answerable;
 
@@ -56,7 +59,8 @@ final class LeaderWatch {
 
     void enteredView() {
         long nowNanos = seat.now();
-        if (view != 0) ended(doubts.cause(), nowNanos);
+        if (view != 0) ended(cause == Doubt.NONE ? doubts.cause(nowNanos) : cause, nowNanos);
+        cause = Doubt.NONE;
         view = consensus.view();
         viewNanos = nowNanos;
         doubts = new Doubts(node.timing(), seat.committee().faults());
@@ -71,14 +75,14 @@ final class LeaderWatch {
         judge();
     }
 
-    private void ended(Doubt cause, long nowNanos) {
+    private void ended(Doubt why, long nowNanos) {
         node.timeouts().viewChanged(nowNanos);
-        node.viewChanges().merge(cause, 1L, Long::sum);
-        if (cause != Doubt.EXPIRED && cause != Doubt.NONE) node.health().demote(seat.peer(answerable), nowNanos);
+        node.viewChanges().merge(why, 1L, Long::sum);
+        if (why != Doubt.EXPIRED && why != Doubt.NONE) node.health().demote(seat.peer(answerable), nowNanos);
         LOG.log(
                 Level.INFO,
                 "view " + view + " ended in the turn of "
-                        + seat.peer(answerable).name() + ": " + cause);
+                        + seat.peer(answerable).name() + ": " + why);
     }
 
     private Turn newTurn(long quietNanos) {
@@ -127,7 +131,8 @@ final class LeaderWatch {
     void executed(BlockHeader block, long wasteBytes) {
         if (block.version() == 1 || block.view() != view) return;
         answerable = block.descent().successor();
-        // Waste shows only after the turn may have passed, and is charged to the view all the same.
+        // Waste that shows only after its turn has passed still ends the view, which demotes its proposer.
+        if (wasteBytes > 0) answerable = block.descent().proposer();
         turn.obligations().wasted(wasteBytes);
         if (wasteBytes > 0) judge();
     }
@@ -208,7 +213,9 @@ final class LeaderWatch {
         long nowNanos = seat.now();
         doubts.found(seat.index(), found, nowNanos);
         heartbeats.say(doubts.of(seat.index(), nowNanos));
-        if (doubts.endTheView(consensus.nullifiers(), nowNanos)) consensus.nullify();
+        if (!doubts.endTheView(consensus.nullifiers(), nowNanos)) return;
+        if (cause == Doubt.NONE) cause = doubts.cause(nowNanos);
+        consensus.nullify();
     }
 
     private Doubt findDoubt(long nowNanos) {

@@ -1,23 +1,173 @@
 package meridian.testkit.scenario;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import meridian.protocol.act.Change;
+import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.Doubt;
+import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
-/// Whatever a leader does, a clock ends its term.
+/// Whatever a leader does, a clock ends its turn, and a member that should not lead gets none.
 class BoundedTermTest {
+    private static final Duration ROUND = ofSeconds(10);
+
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(7).sites(4).banks(2).start();
+    private final List<SimNode> members = consortium.members();
+    private final Set<String> proposers = new TreeSet<>();
+
+    BoundedTermTest() {
+        consortium.network().tap((machine, message) -> {
+            if (message instanceof Proposal) proposers.add(machine);
+        });
+    }
+
     @Test
-    void noViewOutlivesAMinute() {
-        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
-        SimNode first = consortium.leader();
+    void allButTheNextViewsOpenerTakeTurnsInOneViewAndNoViewOutlivesAMinute() {
+        consortium.runFor(ROUND);
+        assertEquals(allBut(1), proposers);
+        assertEquals(1, consortium.view());
 
-        consortium.within(Duration.ofMinutes(1)).await("another view", () -> consortium.view() > 1);
+        consortium.within(ofSeconds(49)).await("another view", () -> consortium.view() > 1);
+        consortium.runFor(ROUND);
+        assertEquals(Map.of(Doubt.EXPIRED, 1L), viewChanges());
+    }
 
-        assertNotEquals(first, consortium.leader());
+    @Test
+    void membersThatAreFrozenFarOrJustRestartedAreSkippedWithNoViewChange() {
+        members.get(3).pause();
+        members.get(4).restart();
+        consortium.network().delay(sent -> sent.isFrom(members.get(5)), ofMillis(40));
+        consortium.runFor(ROUND);
+
+        assertEquals(allBut(1, 3, 4, 5), proposers);
+        assertEquals(1, consortium.view());
+    }
+
+    @Test
+    void aMemberWhoseTurnFailedGetsNoOtherSoon() {
+        consortium.startTraffic(20);
+        consortium.network().drop(sent -> sent.isFrom(members.get(3)) && sent.carries(Proposal.class));
+        consortium.runFor(ROUND.plusSeconds(4));
+
+        assertEquals(2, consortium.view());
+    }
+
+    @Test
+    void aLeaderThatKeepsItsTurnIsLeft() {
+        members.getFirst().corrupt(new Usurper(0));
+        consortium.runFor(ofMillis(2500));
+
+        assertEquals(Map.of(Doubt.OUT_OF_TURN, 1L), viewChanges());
+    }
+
+    @Test
+    void aLeaderThatHandsOverToAnAccompliceOutOfLineIsLeftAtOnce() {
+        consortium.runFor(ofSeconds(2));
+        assertEquals(members.get(2), consortium.leader());
+        members.get(2).corrupt(new Usurper(5));
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(Map.of(Doubt.OUT_OF_TURN, 1L), viewChanges());
+    }
+
+    @Test
+    void twoLeadersInARowThatWithholdAnActDelayItByTheirTurnsAtMost() {
+        consortium
+                .network()
+                .drop(Plots.toAnyOf(List.of(members.get(0), members.get(2))).and(sent -> sent.carries(OfferAct.class)));
+        Duration from = consortium.now();
+
+        Plots.enact(
+                consortium,
+                members.get(3),
+                new Change.SuspendBank("B01", true),
+                consortium.roster().banks());
+
+        assertTrue(
+                consortium.now().minus(from).compareTo(ofSeconds(4)) < 0,
+                () -> consortium.now().minus(from).toString());
+    }
+
+    /// Its heartbeat alone would be overdue only after 150 ms.
+    @Test
+    void aBusyLeaderThatFreezesIsLeftWithinATenthOfASecond() {
+        consortium.startTraffic(50);
+        consortium.runFor(ofMillis(500));
+        consortium.leader().pause();
+
+        consortium.within(ofMillis(70)).await("another view", () -> consortium.view() > 1);
+        consortium.runFor(ofMillis(200));
+        assertEquals(Map.of(Doubt.SILENT, 1L), viewChanges());
+    }
+
+    @Test
+    void aPauseOfEveryMemberAtOnceDeposesNobody() {
+        consortium.startTraffic(50);
+        for (int pause = 0; pause < 5; pause++) {
+            consortium.runFor(ofMillis(430));
+            members.forEach(Host::pause);
+            consortium.runFor(ofMillis(250));
+            members.forEach(Host::resume);
+        }
         Plots.assertServes(consortium);
+        assertEquals(1, consortium.view());
+    }
+
+    private Map<Doubt, Long> viewChanges() {
+        return Plots.viewChanges(members.getLast());
+    }
+
+    private Set<String> allBut(Integer... seats) {
+        return IntStream.range(0, members.size())
+                .filter(seat -> !List.of(seats).contains(seat))
+                .mapToObj(seat -> members.get(seat).name())
+                .collect(Collectors.toSet());
+    }
+
+    /// Proposes empty blocks, and after half a second names a successor of its own choice.
+    private static final class Usurper extends HandLeader {
+        private final int successor;
+        private int steps;
+
+        Usurper(int successor) {
+            super(ofMillis(100));
+            this.successor = successor;
+        }
+
+        @Override
+        Proposal step(Proposal before, Hands hands) {
+            BlockHeader parent = before.header();
+            if (parent.descent().endsTurn()) return before;
+            Block block = ChainEnd.at(parent)
+                    .childBlock(
+                            parent.timeMillis() + 100,
+                            List.of(),
+                            List.of(),
+                            ++steps < 5 ? before.seat() : successor,
+                            null);
+            Proposal next = hands.propose(before.signed(), block.header());
+            Plots.tellMembers(next, hands);
+            return next;
+        }
     }
 }

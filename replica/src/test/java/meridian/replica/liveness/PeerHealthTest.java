@@ -1,0 +1,56 @@
+package meridian.replica.liveness;
+
+import static meridian.replica.pool.Batches.MILLI;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.replica.timing.Timing;
+import org.junit.jupiter.api.Test;
+
+class PeerHealthTest {
+    private static final long NOW = 5000 * MILLI;
+
+    private final PeerHealth health = new PeerHealth(Timing.DEFAULT);
+    private final List<Peer.Node> peers = IntStream.range(0, 6)
+            .mapToObj(seat -> new Peer.Node("core-" + seat))
+            .toList();
+
+    /// The last two lie about the round trip and their clocks.
+    PeerHealthTest() {
+        health.watch(peers, 0);
+        for (int i = 0; i < peers.size(); i++) {
+            var beat = i < 4
+                    ? new Heartbeat(1, 1, false, 0, 1, NOW - 20 * MILLI, 0)
+                    : new Heartbeat(1, 1, false, 0, 1, 1, -60_000);
+            health.heard(peers.get(i), beat, NOW, 0);
+        }
+    }
+
+    @Test
+    void liarsMoveNeitherTheRoundTripNorTheTimeWhileTheQuorumDoesWithoutThem() {
+        assertEquals(20 * MILLI, health.quorumRoundTripNanos(5, NOW));
+        assertEquals(0, health.holdBackMillis(5, NOW));
+        assertTrue(health.holdBackMillis(7, NOW) > 59_000);
+    }
+
+    @Test
+    void aPeerIsGoneOnceItsHeartbeatIsOverdueOrItsConnectionCloses() {
+        assertFalse(health.isGone(peers.get(0), 100 * MILLI, NOW + 140 * MILLI));
+        assertTrue(health.isGone(peers.get(0), 100 * MILLI, NOW + 160 * MILLI));
+        health.disconnected(peers.get(1));
+        assertTrue(health.isGone(peers.get(1), 100 * MILLI, NOW));
+    }
+
+    @Test
+    void aDemotionOutlivesTheEpochAndThenEnds() {
+        health.demote(peers.get(0), NOW);
+        health.watch(peers.subList(0, 5), NOW);
+        assertTrue(health.isDemoted(peers.get(0), NOW + 59_000 * MILLI));
+        assertFalse(health.isDemoted(peers.get(0), NOW + 60_000 * MILLI));
+    }
+}
