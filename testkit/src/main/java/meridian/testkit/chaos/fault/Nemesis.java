@@ -20,7 +20,7 @@ import meridian.testkit.chaos.history.Recorder;
 /// keeps the run within the fault model: never more than f members that lie or have lost their disks.
 public final class Nemesis {
     private static final int FLURRY_STEPS = 60;
-    private static final int DUEL_ROUNDS = 3;
+    private static final int DUEL_ROUNDS = 6;
 
     private final Cluster cluster;
     private final List<String> banks;
@@ -265,19 +265,18 @@ public final class Nemesis {
         }
     }
 
-    /// The first round has a quorum and the second none. Before each, both gateways reach for the bank at once.
+    /// Every second round has no quorum. Before each, both gateways reach for the bank at once.
     private void duel() throws IOException, InterruptedException {
         List<Entry> pair = pair();
         for (int round = 0; round < DUEL_ROUNDS; round++) {
             pair.forEach(rivals::askToTakeOver);
             sleep(500, 1500);
             long fromMicros = recorder.nowMicros();
-            int paused = round == 1 ? f + 1 : dice.nextInt(f + 1);
-            rivals.duel(pair.getFirst(), pair.getLast(), members.subList(0, paused), dice);
+            int paused = round % 2 == 1 ? f + 1 : dice.nextInt(f + 1);
+            rivals.duel(pair.getFirst(), pair.getLast(), members.subList(0, paused), paused <= f, dice);
             excuse(
                     fromMicros,
                     entry -> paused > f || entry.name().equals(pair.getFirst().name()));
-            sleep(1000, 3000);
         }
     }
 

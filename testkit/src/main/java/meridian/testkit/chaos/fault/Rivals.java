@@ -15,24 +15,28 @@ import meridian.testkit.chaos.history.Recorder;
 
 /// Sets a bank's two gateways against each other, while its callers send to both.
 record Rivals(Cluster cluster, ClusterHttp http, Levers levers, Recorder recorder) {
+    private static final int STEP_MILLIS = 900;
     private static final Duration TAKEOVER_PATIENCE = Duration.ofSeconds(3);
 
     /// One sleeps through the other's takeover, and takes the bank back as it wakes.
     ///
-    /// @param members are paused meanwhile, so that writes and openings pile up if they leave no quorum
-    void duel(Entry sleeper, Entry usurper, List<Entry> members, Random dice) throws IOException, InterruptedException {
+    /// @param members are paused meanwhile
+    /// @param hasQuorum if so, it sleeps until it doubts the quorum while the other pays. If not, all is over while
+    ///     the first calls still wait at both
+    void duel(Entry sleeper, Entry usurper, List<Entry> members, boolean hasQuorum, Random dice)
+            throws IOException, InterruptedException {
         askToTakeOver(sleeper);
         Thread.sleep(dice.nextInt(500, 1500));
         for (Entry member : members) levers.pause(member);
-        Thread.sleep(dice.nextInt(500));
+        Thread.sleep(dice.nextInt(STEP_MILLIS));
         Entry process = cluster.process(sleeper.name());
         levers.pause(process);
         askToTakeOver(usurper);
-        Thread.sleep(dice.nextInt(500, 5000));
+        Thread.sleep(hasQuorum ? dice.nextInt(2500, 4500) : dice.nextInt(STEP_MILLIS));
         levers.heal(List.of(process));
-        Thread.sleep(dice.nextInt(1500));
+        Thread.sleep(dice.nextInt(STEP_MILLIS));
         askToTakeOver(sleeper);
-        Thread.sleep(dice.nextInt(1500));
+        Thread.sleep(dice.nextInt(STEP_MILLIS));
         levers.heal(members);
     }
 
