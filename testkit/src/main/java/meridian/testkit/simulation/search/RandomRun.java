@@ -1,5 +1,6 @@
 package meridian.testkit.simulation.search;
 
+import meridian.testkit.simulation.MessageTraffic;
 import java.time.Duration;
 import java.util.List;
 import meridian.testkit.simulation.Consortium;
@@ -26,6 +27,10 @@ public final class RandomRun {
     private static final int OVERLOAD_EVERY = 20;
 
     private static final int OVERLOAD_REMAINDER = 7;
+    /// Likewise for the seeds in which a bank also pays by pacs.008.
+    private static final int MESSAGES_EVERY = 22;
+    private static final int MESSAGES_REMAINDER = 2;
+
     private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
     private static final double SHARE_WITH_DUELS = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
@@ -36,6 +41,7 @@ public final class RandomRun {
     private final Dice duelling;
     private final boolean extended;
     private final boolean rushed;
+    private final boolean sendsMessages;
     private final Dice dice;
     private final Consortium consortium;
     private final Traffic traffic;
@@ -46,6 +52,7 @@ public final class RandomRun {
         extras = new Dice(~seed).fork();
         duelling = new Dice(Long.reverse(seed)).fork();
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
+        sendsMessages = seed % MESSAGES_EVERY == MESSAGES_REMAINDER;
         rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
         consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0, extended && extras.nextBoolean());
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
@@ -74,6 +81,9 @@ public final class RandomRun {
         if (extended) stage.repeat(() -> extras.millis(100, 1500), () -> ProcessFaults.holdUpALoop(stage));
         var callers = new ImpatientCallers(consortium, duelling.fork());
         if (duelling.chance(SHARE_WITH_DUELS)) Duels.start(stage, duelling, callers);
+        List<MessageTraffic> messages = sendsMessages
+                ? List.of(new MessageTraffic(consortium.bank(0), extras.fork(), List.of(MessageTraffic.Change.values())))
+                : List.of();
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
@@ -86,6 +96,7 @@ public final class RandomRun {
         recovery.withEveryone();
         traffic.stop();
         callers.stop();
+        messages.forEach(MessageTraffic::finish);
         settle();
         if (extras.chance(SHARE_WITH_WORST_DAY)) WorstDay.strike(stage, extras);
         return Counts.of(consortium, resumed);
