@@ -40,7 +40,8 @@ public final class CancelCommand implements Subcommand {
                 .put("kind", Kind.CANCEL.label())
                 .put("id", Spellings.id(id).toString());
         try (var http = new ClusterHttp(cluster)) {
-            var answer = new BankGateway(cluster, http, bank)
+            var gateway = new BankGateway(cluster, http, bank);
+            var answer = gateway
                     .send(BankGateway.Body.ofOperations(List.of(cancel)), null, Duration.ofSeconds(15))
                     .getFirst();
             if (!answer.status().isCertified())
@@ -48,8 +49,15 @@ public final class CancelCommand implements Subcommand {
             Terminal.out()
                     .println(answer.describe() + ": id " + id + ", height " + answer.height() + ", index "
                             + answer.index());
-            if (answer.isApplied()) throw new CommandFailure("too late: it has been applied");
+            if (answer.isApplied()) throw new CommandFailure("too late: it has been applied" + adviceFrom(gateway));
         }
         return 0;
+    }
+
+    private String adviceFrom(BankGateway gateway) throws InterruptedException {
+        String kind = Json.parse(gateway.get("/v1/transfers/" + Spellings.id(id))).path("kind").asString("");
+        return kind.equals(Kind.HOLD.label())
+                ? ". It placed a hold, which a cancel does not release; 'hold show' tells what became of it"
+                : "";
     }
 }
