@@ -126,7 +126,7 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
                 !episodes.isEmpty(),
                 spellings.banks(),
                 spellings.banks().stream()
-                        .map(bank -> cluster.gatewayOf(bank).orElseThrow().name())
+                        .map(bank -> cluster.gatewaysOf(bank).stream().map(Entry::name).toList())
                         .toList(),
                 spellings.currency(),
                 spellings.decimals());

@@ -234,6 +234,23 @@ class VerdictTest {
     }
 
     @Test
+    void aSpareMayLeaveAWritePendingOnlyIfNoMemberIsLeftToReachTheWriter() throws IOException {
+        run.events.add(new Event.SecondGateway(0, 0));
+        run.write(12, Call.SEND, new Span(6, 1, Status.PENDING, "not_the_writer", 0, 0, false));
+        assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
+        run.forget(19);
+        run.events.add(new Event.Outage(19 * SECOND, 3 * SECOND, List.of(0), false));
+        assertBreaks();
+    }
+
+    @Test
+    void anOutcomeThatIsToldAsNewAtBothGatewaysIsFound() throws IOException {
+        run.events.add(new Event.SecondGateway(0, 0));
+        run.write(2, Call.REPEAT, applied(0, 3, 10));
+        assertBreaks(Promise.NEW_ONCE);
+    }
+
+    @Test
     void aLateReturnToServiceIsFoundEvenIfOldOutcomesAreToldMeanwhile() throws IOException {
         run.forget(20);
         run.events.add(new Event.Excuse(11 * SECOND, 3 * SECOND, List.of(0)));

@@ -88,12 +88,14 @@ final class Answers {
         if (write.call() == Call.SEND) checkOrder(write, known);
     }
 
-    /// Only a changed amount may conflict, and it must. An outcome that was given before is marked as a replay.
+    /// Only a changed amount may conflict, and it must. An outcome that was given before is marked as a replay,
+    /// unless another gateway gave it: that one marks it too, so the answer that is no replay may come later.
     private void checkKind(Event.Write write, Span span) {
+        boolean isKnownTold = write.call() == Call.REPEAT && !sent.hasTwoGateways(write.bank(), write.atMicros());
         boolean isRight = switch (span.status()) {
             case INVALID, UNUSED -> false;
             case CONFLICT -> write.call() == Call.ALTER;
-            case APPLIED, DECLINED -> write.call() != Call.ALTER && (write.call() != Call.REPEAT || span.replayed());
+            case APPLIED, DECLINED -> write.call() != Call.ALTER && (!isKnownTold || span.replayed());
             case CANCELLED, PENDING, REFUSED, FAILED, TIMED_OUT -> true;
         };
         findings.require(NOT_REPEATED, isRight, () -> describe(write, span));

@@ -44,7 +44,7 @@ final class OutsideFaults {
                 .sorted()
                 .toList();
         var events = new ArrayList<Event>();
-        var outage = new Event.Outage(0, 0, List.of());
+        var outage = new Event.Outage(0, 0, List.of(), false);
         for (int i = 1; i < changesMs.size(); i++) {
             long fromMs = changesMs.get(i - 1);
             long toMs = changesMs.get(i);
@@ -52,7 +52,7 @@ final class OutsideFaults {
             List<Integer> refusing = refusing(fromMs, toMs);
             boolean goesOn = refusing.equals(outage.banks());
             if (!goesOn) events.add(outage);
-            outage = new Event.Outage(micros(toMs), goesOn ? outage.fromMicros() : micros(fromMs), refusing);
+            outage = new Event.Outage(micros(toMs), goesOn ? outage.fromMicros() : micros(fromMs), refusing, false);
         }
         events.add(outage);
         return events;
@@ -94,9 +94,9 @@ final class OutsideFaults {
                 .collect(Collectors.toSet());
     }
 
-    private List<Integer> banks(Predicate<String> whoseGateway) {
+    private List<Integer> banks(Predicate<String> whoseGateways) {
         return IntStream.range(0, header.banks().size())
-                .filter(bank -> whoseGateway.test(header.gateways().get(bank)))
+                .filter(bank -> header.gateways().get(bank).stream().allMatch(whoseGateways))
                 .boxed()
                 .toList();
     }

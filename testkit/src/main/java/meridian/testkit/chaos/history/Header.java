@@ -7,7 +7,7 @@ import java.util.List;
 /// @param tag the upper half of this run's transfer ids
 /// @param openingHeight that of the opening balances
 /// @param injectsFaults whether the events tell of every fault
-/// @param gateways the name of each bank's gateway process
+/// @param gateways the names of each bank's gateway processes
 public record Header(
         int version,
         long seed,
@@ -16,7 +16,7 @@ public record Header(
         long openingHeight,
         boolean injectsFaults,
         List<String> banks,
-        List<String> gateways,
+        List<List<String>> gateways,
         String currency,
         int decimals) {
     public static final int VERSION = 4;
