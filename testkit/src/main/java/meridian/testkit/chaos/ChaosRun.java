@@ -63,11 +63,14 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
             throws IOException, InterruptedException {
         var lookout = new Lookout(cluster, http, recorder);
         var gateways = new ArrayList<Gateways>();
+        // A client has one thread for all its sockets. Shared, it is the first thing to starve on a busy machine.
+        var clients = new ArrayList<ClusterHttp>();
         for (String bank : plan.header().banks()) {
+            clients.add(new ClusterHttp(cluster));
             gateways.add(new Gateways(gateways.size(), cluster.gatewaysOf(bank), recorder));
         }
         try (var crew = new Crew()) {
-            Traffic.start(cluster, cluster.genesis(), gateways, http, plan, recorder, rate, crew);
+            Traffic.start(cluster, cluster.genesis(), gateways, clients, plan, recorder, rate, crew);
             lookout.start(crew);
             recorder.note("recording " + rate + " transfers a second from " + Instant.now());
             long untilMicros = length.toNanos() / 1000;
@@ -80,6 +83,8 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
             recorder.add(Event.End::new);
             recorder.note("settling the last calls");
             recorder.expect(Promise.RECOVERS, "the callers", Crew.FINISHED, crew.finish(SETTLING));
+        } finally {
+            clients.forEach(ClusterHttp::close);
         }
         if (episodes.isEmpty()) lookout.awaitCalm();
     }

@@ -45,9 +45,11 @@ public record RecordFolder(Path dir) {
     }
 
     public Header header() throws IOException {
-        Header header = JSON.readValue(Files.readAllBytes(dir.resolve("header.json")), Header.class);
-        if (header.version() != Header.VERSION) throw new CommandFailure(dir + " has a record of an unknown version");
-        return header;
+        var header = JSON.readTree(Files.readAllBytes(dir.resolve("header.json")));
+        if (header.path("version").asInt(0) != Header.VERSION) {
+            throw new CommandFailure(dir + " has a record of another version; check it with the build that made it");
+        }
+        return JSON.treeToValue(header, Header.class);
     }
 
     Path eventsFile() {

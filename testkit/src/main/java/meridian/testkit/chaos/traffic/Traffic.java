@@ -29,11 +29,13 @@ public final class Traffic {
     }
 
     /// Offers `rate` transfers a second in all, until the crew finishes.
+    ///
+    /// @param clients one for each bank
     public static void start(
             Cluster cluster,
             Genesis genesis,
             List<Gateways> gateways,
-            ClusterHttp http,
+            List<ClusterHttp> clients,
             Plan plan,
             Recorder recorder,
             int rate,
@@ -41,7 +43,7 @@ public final class Traffic {
         var newestHeight = new AtomicLong();
         var tellers = new ArrayList<Teller>();
         for (Gateways own : gateways) {
-            tellers.add(new Teller(own.bank(), new Api(cluster, http, own), plan, genesis, recorder, newestHeight));
+            tellers.add(new Teller(own.bank(), new Api(cluster, clients.get(own.bank()), own), plan, genesis, recorder, newestHeight));
         }
         crew.repeat(Duration.ZERO, () -> noteStall(recorder));
         var dice = new SplittableRandom(plan.header().seed());
