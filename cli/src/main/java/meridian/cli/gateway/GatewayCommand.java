@@ -68,8 +68,8 @@ public final class GatewayCommand extends CommandGroup {
         Entry next = gateways.named(name);
         Entry operated = BankTokens.forScope(gateways.cluster(), next, Scope.OPERATE);
         try (var http = new ClusterHttp(gateways.cluster())) {
-            // Nothing changes for a gateway that is down.
-            http.exchange(next, ClusterHttp.request(operated, "/v1/status", Duration.ofSeconds(5)));
+            // Nothing changes for a gateway that is down. One that has just started on a busy machine is only slow.
+            http.exchange(next, ClusterHttp.request(operated, "/v1/status", Duration.ofSeconds(30)));
             gateways.makeWriter(next);
             Terminal.note("Waiting for " + next + " to index the chain and have its opening certified");
             post(http, operated, "/v1/takeover?timeout_ms=" + PATIENCE.toMillis());
