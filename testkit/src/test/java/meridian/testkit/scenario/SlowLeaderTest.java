@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -32,23 +33,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// Slow and censoring leaders, and banks that flood, on seven members in four sites. Waits are simulated and include
 /// no CPU time, so these show what the protocol costs and not what a machine can carry.
+@ParameterizedClass(name = "with turns: {0}")
+@ValueSource(booleans = {true, false})
 class SlowLeaderTest {
     private static final Duration WINDOW = ofSeconds(2);
 
-    private final Consortium consortium = Simulation.withSeed(1)
-            .cores(7)
-            .sites(4)
-            .banks(3)
-            .tuned(tuning -> tuning.withoutTurns()
-                    .with(tuning.client()
-                            .withWindowBatches(16)
-                            .withMaxBatchOperations(50)
-                            .withMaxQueuedOperations(500)))
-            .start();
-    private final SimBank small = consortium.bank(1);
-    private final Traffic traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS)
-            .start(consortium.banks().subList(0, 2), 20);
+    private final boolean takesTurns;
+    private final Consortium consortium;
+    private final SimBank small;
+    private final Traffic traffic;
     private Duration calm = Duration.ZERO;
+
+    SlowLeaderTest(boolean takesTurns) {
+        this.takesTurns = takesTurns;
+        consortium = Simulation.withSeed(1)
+                .cores(7)
+                .sites(4)
+                .banks(3)
+                .tuned(tuning -> (takesTurns ? tuning : tuning.withoutTurns())
+                        .with(tuning.client()
+                                .withWindowBatches(16)
+                                .withMaxBatchOperations(50)
+                                .withMaxQueuedOperations(500)))
+                .start();
+        small = consortium.bank(1);
+        traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(consortium.banks().subList(0, 2), 20);
+    }
 
     @BeforeEach
     void measureCalm() {
@@ -172,7 +182,9 @@ class SlowLeaderTest {
     private void assertBackToNormalWithinFiveSeconds(int slowLeaders) {
         assertTrue(p99OfTheNext(ofSeconds(5).minus(WINDOW.dividedBy(4))).compareTo(ofSeconds(1)) < 0);
         assertAtMost(1.5, p99OfTheNext(WINDOW));
-        assertEquals(1 + slowLeaders, consortium.view());
+        // A turn can pass a slow member over, or end by itself, with no change of view.
+        if (takesTurns) assertTrue(consortium.view() <= 1 + slowLeaders, () -> "it is view " + consortium.view());
+        else assertEquals(1 + slowLeaders, consortium.view());
     }
 
     private void assertAtMost(double timesCalm, Duration wait) {
