@@ -65,7 +65,7 @@ The last row was a mistake: to see whether an earlier run had paid a row, the ga
 ## Known limits
 
 - For an id that 1.0.0 paid, February's order still cannot be told from January's. The answer says so.
-- Transactions with no UETR and all four identifiers alike are numbered by their order, as the release numbered them. Resending part of such a message gives `AM05`, and a different message under the same `MsgId` that moves one of them to a new, later place pays it again.
+- Transactions with no UETR and all four identifiers alike are numbered by their order, as the release numbered them. [Checking the answers](checking-answers.md#twins) has what that cost, and the cure.
 - A cancel has no reference, so a rejected id does not remember why. A corrected resend gets `DS02`.
 
 ## Files

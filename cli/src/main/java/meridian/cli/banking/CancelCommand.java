@@ -41,8 +41,7 @@ public final class CancelCommand implements Subcommand {
                 .put("id", Spellings.id(id).toString());
         try (var http = new ClusterHttp(cluster)) {
             var gateway = new BankGateway(cluster, http, bank);
-            var answer = gateway
-                    .send(BankGateway.Body.ofOperations(List.of(cancel)), null, Duration.ofSeconds(15))
+            var answer = gateway.send(BankGateway.Body.ofOperations(List.of(cancel)), null, Duration.ofSeconds(15))
                     .getFirst();
             if (!answer.status().isCertified())
                 throw new CommandFailure(answer.describe() + ": the id is not settled; try again");
@@ -55,7 +54,9 @@ public final class CancelCommand implements Subcommand {
     }
 
     private String adviceFrom(BankGateway gateway) throws InterruptedException {
-        String kind = Json.parse(gateway.get("/v1/transfers/" + Spellings.id(id))).path("kind").asString("");
+        String kind = Json.parse(gateway.get("/v1/transfers/" + Spellings.id(id)))
+                .path("kind")
+                .asString("");
         return kind.equals(Kind.HOLD.label())
                 ? ". It placed a hold, which a cancel does not release; 'hold show' tells what became of it"
                 : "";

@@ -131,7 +131,9 @@ record ChaosRun(Cluster cluster, RecordFolder folder, long seed, List<Episode> e
                 !episodes.isEmpty(),
                 spellings.banks(),
                 spellings.banks().stream()
-                        .map(bank -> cluster.gatewaysOf(bank).stream().map(Entry::name).toList())
+                        .map(bank -> cluster.gatewaysOf(bank).stream()
+                                .map(Entry::name)
+                                .toList())
                         .toList(),
                 spellings.currency(),
                 spellings.decimals());

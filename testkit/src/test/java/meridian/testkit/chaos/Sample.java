@@ -69,7 +69,8 @@ final class Sample {
     }
 
     private static Header header(boolean injectsFaults) {
-        return new Header(Header.VERSION, 1, 77, 0, 0, injectsFaults, List.of("B01"), List.of(List.of("gateway-1")), "EUR", 2);
+        return new Header(
+                Header.VERSION, 1, 77, 0, 0, injectsFaults, List.of("B01"), List.of(List.of("gateway-1")), "EUR", 2);
     }
 
     /// Makes it the record of a run that was not told of its outage.

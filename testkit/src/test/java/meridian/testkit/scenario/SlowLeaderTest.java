@@ -1,6 +1,5 @@
 package meridian.testkit.scenario;
 
-import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -27,6 +26,7 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +57,8 @@ class SlowLeaderTest {
                                 .withMaxQueuedOperations(500)))
                 .start();
         small = consortium.bank(1);
-        traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(consortium.banks().subList(0, 2), 20);
+        traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS)
+                .start(consortium.banks().subList(0, 2), 20);
     }
 
     @BeforeEach

@@ -99,7 +99,8 @@ final class Service {
             boolean isAlone = !outage.leavesAMember()
                     && sent.hasTwoGateways(write.bank(), write.atMicros())
                     && span.reason().equals("not_the_writer");
-            boolean isLate = isNoticed && span.status() == Status.PENDING && !isAlone && !areCancelled(write.bank(), span);
+            boolean isLate =
+                    isNoticed && span.status() == Status.PENDING && !isAlone && !areCancelled(write.bank(), span);
             findings.require(
                     REFUSES_WITHOUT_QUORUM,
                     span.status() != Status.APPLIED && span.status() != Status.DECLINED && !isLate,

@@ -43,7 +43,8 @@ public final class Traffic {
         var newestHeight = new AtomicLong();
         var tellers = new ArrayList<Teller>();
         for (Gateways own : gateways) {
-            tellers.add(new Teller(own.bank(), new Api(cluster, clients.get(own.bank()), own), plan, genesis, recorder, newestHeight));
+            tellers.add(new Teller(
+                    own.bank(), new Api(cluster, clients.get(own.bank()), own), plan, genesis, recorder, newestHeight));
         }
         crew.repeat(Duration.ZERO, () -> noteStall(recorder));
         var dice = new SplittableRandom(plan.header().seed());

@@ -1,11 +1,11 @@
 package meridian.testkit.simulation.search;
 
-import meridian.testkit.simulation.MessageTraffic;
 import java.time.Duration;
 import java.util.List;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.ImpatientCallers;
+import meridian.testkit.simulation.MessageTraffic;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
@@ -82,7 +82,8 @@ public final class RandomRun {
         var callers = new ImpatientCallers(consortium, duelling.fork());
         if (duelling.chance(SHARE_WITH_DUELS)) Duels.start(stage, duelling, callers);
         List<MessageTraffic> messages = sendsMessages
-                ? List.of(new MessageTraffic(consortium.bank(0), extras.fork(), List.of(MessageTraffic.Change.values())))
+                ? List.of(
+                        new MessageTraffic(consortium.bank(0), extras.fork(), List.of(MessageTraffic.Change.values())))
                 : List.of();
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));

@@ -1,0 +1,62 @@
+# Checking the answers on real processes
+
+## The problem
+
+The fault run had passed release 1.0.0, which said `ACSC` for payments that moved nothing, called one outcome new twice, and let heights go back. Its callers were too polite: one gateway at a time, one attempt at a time, one wording of each message. And it excused reads during a takeover, because the manual did.
+
+## What is promised, and what holds it
+
+| Promise | The callers now | Checked as |
+|---|---|---|
+| `ACSC` is of this transaction, once, and `RJCT` is final | Reword each order under the same identifiers, with and without a UETR | `STATUS_TRUE`. An order is known by its amount, so no derived id is trusted |
+| What every attempt had refused never applies, and what is paid is not refused | Hang up, send twice at once, and resend what they were just told | `REFUSED_STAYS_OUT` |
+| At most one answer is no replay | The same | `NEW_ONCE`. "Exactly one without faults" is left to the simulator |
+| Heights never go back, at any gateway | Send each read to either gateway | `READS_ADVANCE`, `READS_CURRENT` |
+| Either gateway serves alone | Know nothing of the gateways' health | `SERVICE_RESUMES`, with no excuse while one is up |
+
+## The release fails it
+
+Four members and two gateway processes of 1.0.0, one bank with a spare, 800 transfers a second, and one `duel`. The callers and the duel were sharpened between the runs, because the second rule's checks had found nothing.
+
+| Seed and duel | `STATUS_TRUE` | `NEW_ONCE` | `REFUSED_STAYS_OUT` | `READS_ADVANCE` | `READS_CURRENT` |
+|---|---|---|---|---|---|
+| 1: three rounds of drawn lengths | 387 | 0 | 0 | Over 8 | 462 |
+| 2: callers also resend what they were just told | 386 | 0 | 0 | 44 | 515 |
+| 3: six rounds, long with a quorum and short without | 389 | 3 | 0 | 52 | 649 |
+
+Two first answers need calls that still wait at both gateways when the quorum returns, so that round must be shorter than a call. These runs never caught the woken writer refusing a paid id. Only `VerdictTest` and the simulator show that check failing.
+
+## What it found in the new code
+
+Four members, two gateways for each bank, and 800 or 1,200 transfers a second, on six cores of a machine with a load average of 70 to 250.
+
+| Found | Cause | Outcome |
+|---|---|---|
+| A transaction paid twice | Twins, below | Fixed |
+| `gateway takeover` failed | It gave a gateway that had just started 5 s to answer a first question | It has 30 s |
+| 91 writes were `pending` 5 s into an outage | With all members down, a spare cannot reach its writer, and cannot tell a new id from one paid half a second ago | The check was narrowed for that case alone. To refuse would break the second rule, so the brief's "refused" is not met there |
+| Twice, `replayed: false` came after the caller had the outcome | The gateway that signed a batch keeps the one first answer, and the other had meanwhile replayed the outcome | Still one such answer. The manual had promised more than two gateways can know, and the old check now holds only where there is one |
+| 66 takeovers in 40 s over ten banks, with no fault | Seven members and four gateway processes short of CPU: a slow writer looks silent | Open. No answer was wrong |
+
+## A starved tester
+
+An earlier run reported a wait of 10.3 s before any fault. The ledger certified that bank's transfers in 51 blocks during the gap. But the callers' 5 s timers fired up to 6 s late, twelve nodes all seemed silent at once, and no call got the `pending` that a gateway sends after 3 s. So the answers were most likely stuck in the tester. A later run at a load average of 190 showed the same signs with punctual timers, which points at the one thread that served all the tester's sockets. Each bank now has its own HTTP client, and the report names the callers' longest stall. That excuses nothing.
+
+## Twins
+
+Transactions of one message with no UETR and the same identifiers have ids by their order. After `[A]`, the message `[B, A]` under the same `MsgId` had B rejected and A paid again.
+
+| Option | Why not |
+|---|---|
+| Reject every twin but the first | Sound and simple, but bulk files with `NOTPROVIDED` throughout were paid by 1.0.0 |
+| Derive the later ids from the content | A corrected amount would be paid beside the first, and what 1.0.0 paid would be paid again |
+| Look the first id up before sending | Two messages at once both find it unused |
+| **Seal all twins into each, and send the later ones once the first is certified as this message's** | Chosen |
+
+It costs one more wait for each set of twins, since the document's order is kept. On the busy machine one set of 15,000 took 3.5 s, and 500 pairs did not finish within the 10 s of one call.
+
+A rejected first twin leaves a cancel, which holds no content. So `[A]` is `DS02` once `[flawed, A]` has paid A. The first checker called that a broken promise. It now allows exactly this, since the alternative rejects a whole file for its first row.
+
+## A date in the future
+
+It had settled on arrival, as `ACSC`. A bank expects no debit before the value date, and a rejection would use the id up, so it is `PDNG` until then, as with `FrTm`. A date has no zone. By UTC, Tokyo could not pay before nine, and by the earliest zone Europe would pay tomorrow's orders at noon. So the sender's own offset counts, where it wrote one.
