@@ -25,6 +25,9 @@ final class Conduct {
     /// the member has blamed the leader. A liar that always does so keeps a seat in which it delays nobody.
     private static final long EXCUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /// How long a member may take to start after an outage, in time that the ledger runs.
+    private static final long START_NANOS = Duration.ofMinutes(1).toNanos();
+
     private final Member member;
     private final Inbox inbox = new Inbox();
     private final List<Signed<Commit>> ahead = new ArrayList<>();
@@ -35,6 +38,11 @@ final class Conduct {
     private long absentNanos;
     private long lateNanos;
     private long excusedNanos;
+
+    /// While it has yet to come back from an outage, the first height after that outage. Otherwise zero.
+    private long resumedHeight;
+
+    private long startingNanos;
 
     Conduct(Member member, long seatedAtHeight) {
         this.member = member;
@@ -79,6 +87,27 @@ final class Conduct {
 
     long lagNanos(OwnResults own, long nowNanos) {
         return own.leadNanos(signedHeight, nowNanos);
+    }
+
+    /// The ledger has resumed at this height. A further outage gives no more time to a member that never came back.
+    void resumedAt(long height) {
+        if (resumedHeight != 0) return;
+        resumedHeight = height;
+        startingNanos = 0;
+    }
+
+    /// Counts a stretch of time in which the ledger ran. A member that is back in time starts with a clean record.
+    void chargeStart(long elapsedNanos, boolean isAlongside) {
+        if (resumedHeight == 0) return;
+        startingNanos += elapsedNanos;
+        if (!isAlongside || signedHeight < resumedHeight) return;
+        if (isStarting()) absentNanos = lateNanos = 0;
+        resumedHeight = 0;
+    }
+
+    /// Whether it has yet to come back from an outage, and still has time to.
+    boolean isStarting() {
+        return resumedHeight != 0 && startingNanos < START_NANOS && !contradicted;
     }
 
     /// Counts a stretch of time in which the ledger ran. Any message wipes it out.

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
@@ -17,7 +18,8 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 
 /// Decides whom this member complains of. Time counts against another member only while the ledger runs and this
-/// node keeps up with it, so neither an outage nor this node's own pause or catching up makes anyone look bad.
+/// node keeps up with it, so neither an outage nor this node's own pause or catching up makes anyone look bad. After
+/// an outage a member has longer to start, for as long as the others could lose one more.
 final class MemberWatch {
     private static final long RUNNING_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -67,8 +69,9 @@ final class MemberWatch {
         others = next.remove(self) == null ? Collections.emptySortedMap() : next;
     }
 
-    /// May be called from any thread.
+    /// Call from one thread, which may be any.
     void executed(Commit commit, int blockBytes, long nowNanos) {
+        own.follow(commit);
         if (!others.isEmpty()) own.add(commit, blockBytes, nowNanos);
     }
 
@@ -78,6 +81,8 @@ final class MemberWatch {
         long elapsedNanos = Math.clamp(nowNanos - lookedNanos, 0, maxStepNanos);
         lookedNanos = nowNanos;
         own.takeIn();
+        long resumedHeight = own.takeResumedHeight();
+        if (resumedHeight != 0) others.values().forEach(conduct -> conduct.resumedAt(resumedHeight));
         others.values().forEach(conduct -> conduct.review(own, domain));
         boolean isKeepingUp = isKeepingUp(roster.committee(), nowNanos);
         boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
@@ -86,13 +91,16 @@ final class MemberWatch {
             for (Conduct conduct : others.values()) {
                 conduct.chargeSilence(elapsedNanos);
                 long lagNanos = conduct.lagNanos(own, nowNanos);
+                conduct.chargeStart(elapsedNanos, lagNanos < RUNNING_NANOS);
                 if (isBurst) conduct.chargeAbsence(elapsedNanos, lagNanos >= BURST_LAG_NANOS, parameters);
                 else conduct.chargeLag(elapsedNanos, lagNanos, parameters);
             }
         }
         lagMillis = lagsOfSigners(nowNanos);
         own.forgetBefore(nowNanos - BURST_LAG_NANOS - Conduct.nanos(parameters, Parameter.LATENESS_MILLIS));
+        boolean hasOneToSpare = hasOneToSpare(roster, nowNanos);
         var complaints = others.values().stream()
+                .filter(conduct -> !(hasOneToSpare && conduct.isStarting()))
                 .flatMap(conduct -> conduct.complaint(parameters).stream())
                 .toList();
         // A slow member still votes, so it stays while a member that does not vote is waiting to be replaced.
@@ -124,6 +132,16 @@ final class MemberWatch {
     /// Among f+1 members that sign this node's latest results, one is honest, so those results are the latest.
     private boolean isKeepingUp(Committee committee, long nowNanos) {
         return own.advancedSince(nowNanos - RUNNING_NANOS) && alongside(nowNanos) > committee.faults();
+    }
+
+    /// Whether a quorum keeps up even without this node, and without any member that may not stay.
+    private boolean hasOneToSpare(Roster roster, long nowNanos) {
+        return others.values().stream()
+                        .filter(conduct -> conduct.lagNanos(own, nowNanos) < RUNNING_NANOS)
+                        .flatMap(conduct -> Stream.ofNullable(roster.node(conduct.member().name())))
+                        .filter(roster::mayHoldSeat)
+                        .count()
+                >= roster.committee().quorum();
     }
 
     private long alongside(long nowNanos) {

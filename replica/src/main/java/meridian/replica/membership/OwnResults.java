@@ -11,12 +11,33 @@ final class OwnResults {
     private static final int MAX_RESULTS = 16_384;
     private static final int BLOCKS_AVERAGED = 16;
 
+    /// A gap in ledger time that no change of leader explains.
+    private static final long OUTAGE_MILLIS = 2000;
+
     private record Reached(Commit commit, long nanos) {}
 
     private final NavigableMap<Long, Reached> byHeight = new TreeMap<>();
 
     private final ArrayDeque<Reached> arriving = new ArrayDeque<>();
     private int usualBlockBytes;
+    private @Nullable Commit last;
+    private long resumedHeight;
+
+    /// Looks for outages. The ledger's own time shows them, so a node that only restarted by itself sees none. May be
+    /// called from any thread.
+    synchronized void follow(Commit commit) {
+        boolean isNext = last != null && last.height() > 0 && commit.height() == last.height() + 1;
+        if (last != null && isNext && commit.timeMillis() - last.timeMillis() >= OUTAGE_MILLIS)
+            resumedHeight = commit.height();
+        last = commit;
+    }
+
+    /// The first height after an outage that has ended since the last call, or zero.
+    synchronized long takeResumedHeight() {
+        long height = resumedHeight;
+        resumedHeight = 0;
+        return height;
+    }
 
     /// May be called from any thread. The result counts from the next [#takeIn].
     synchronized void add(Commit commit, int blockBytes, long nowNanos) {

@@ -25,6 +25,8 @@ class MemberWatchTest {
     private final Consortium consortium = new Consortium(1);
     private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP);
     private final List<Commit> commits = new ArrayList<>();
+    private long lostMillis;
+    private int lastSigner = 6;
 
     MemberWatchTest() {
         watch.watch(consortium.roster().committee(), 0);
@@ -48,14 +50,44 @@ class MemberWatchTest {
         assertEquals(List.of(new Complaint("node-7", Complaint.Reason.ABSENT)), run(30, LARGE_BLOCK, IDLE));
     }
 
+    @Test
+    void afterAnOutageAMemberHasAMinuteToStartAndAnotherOutageGivesItNoMore() {
+        haveAnOutage();
+        assertEquals(List.of(), run(30, SMALL_BLOCK, DEAD));
+        lostMillis += 5000;
+        assertEquals(List.of(), run(29, SMALL_BLOCK, DEAD));
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(2, SMALL_BLOCK, DEAD));
+    }
+
+    @Test
+    void aSlowStarterBeginsWithACleanRecordAndIsThenJudgedLikeAnyMember() {
+        haveAnOutage();
+        run(50, SMALL_BLOCK, DEAD);
+        assertEquals(List.of(), run(1, SMALL_BLOCK, 0));
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(7, SMALL_BLOCK, DEAD));
+    }
+
+    @Test
+    void aSlowStarterIsNotWaitedForOnceNoMemberIsToSpare() {
+        haveAnOutage();
+        assertEquals(List.of(), run(10, SMALL_BLOCK, DEAD));
+        lastSigner = 5;
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(2, SMALL_BLOCK, DEAD));
+    }
+
+    private void haveAnOutage() {
+        run(1, SMALL_BLOCK, 0);
+        lostMillis += 5000;
+    }
+
     /// The complaints at the end of a stretch in which only `node-7` trails, by so many blocks.
     private List<Complaint> run(int seconds, int blockBytes, int trailingBlocks) {
         List<Complaint> complaints = List.of();
         for (long left = Duration.ofSeconds(seconds).dividedBy(STEP); left > 0; left--) {
             int height = commits.size() + 1;
-            commits.add(new Commit(1, height, height, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null));
+            commits.add(new Commit(1, height, height + lostMillis, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null));
             watch.executed(commits.getLast(), blockBytes, height * STEP.toNanos());
-            for (int member = 2; member < 7; member++) sign(member, height);
+            for (int member = 2; member <= lastSigner; member++) sign(member, height);
             if (height > trailingBlocks) sign(7, height - trailingBlocks);
             if (trailingBlocks != DEAD) watch.received("node-7", new Heartbeat(1, 1, false, 0, 0, 0, 0));
             complaints = watch.look(consortium.roster(), height * STEP.toNanos());
