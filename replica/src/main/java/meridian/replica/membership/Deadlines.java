@@ -48,7 +48,7 @@ record Deadlines(SortedMap<String, Long> byName) implements Writable {
         return with(allowance, fullAt(allowance, now) + refill, now);
     }
 
-    private long fullAt(String allowance, long now) {
+    long fullAt(String allowance, long now) {
         return Math.max(now, byName.getOrDefault(allowance, now));
     }
 

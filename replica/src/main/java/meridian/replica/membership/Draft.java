@@ -51,7 +51,7 @@ final class Draft {
 
     /// Nothing is charged under version 1, so there it is never used up.
     EpochAllowance epochAllowance() {
-        return new EpochAllowance(allowances, now.ticks());
+        return new EpochAllowance(allowances, roster, now.ticks());
     }
 
     void chargeEpochTo(Bank bank) {

@@ -1,6 +1,7 @@
 package meridian.replica.membership;
 
 import java.time.Duration;
+import java.util.Comparator;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -13,17 +14,25 @@ import meridian.protocol.roster.Roster;
 /// in: a bank with nothing left gets no seat, and no new key for the seat that it has. A member that needs one then
 /// cannot vote, loses its seat for absence, and takes its key as a standby, which ends no epoch.
 ///
+/// Only the f banks that are deepest in debt are held to it. Otherwise a bad day could bar every standby, and a dead
+/// member would keep its seat. A liar gains only what the honest bank that fails most has used.
+///
 /// @param deadlines all the ledger's rate limits, of which this is one for each bank
-record EpochAllowance(Deadlines deadlines, long nowTicks) {
+record EpochAllowance(Deadlines deadlines, Roster roster, long nowTicks) {
     static final int BURST = 12;
     static final long REFILL_TICKS = Duration.ofHours(6).toMillis();
 
     boolean isUsedUp(Bank bank) {
-        return !deadlines.allows(nameFor(bank), BURST, REFILL_TICKS, nowTicks);
+        if (deadlines.allows(nameFor(bank), BURST, REFILL_TICKS, nowTicks)) return false;
+        return roster.banks().stream()
+                .sorted(Comparator.comparingLong((Bank other) -> deadlines.fullAt(nameFor(other), nowTicks))
+                        .reversed())
+                .limit(roster.committee().faults())
+                .anyMatch(deepest -> deepest.index() == bank.index());
     }
 
     /// A cheat or a suspended bank leaves only once, and must not stay for want of a successor.
-    boolean allows(Move move, Roster roster) {
+    boolean allows(Move move) {
         Node leaving = roster.requireNode(move.leaving());
         Node joining = roster.requireNode(move.joining());
         return !roster.bank(leaving.bank()).mayHoldSeat() || !isUsedUp(roster.bank(joining.bank()));

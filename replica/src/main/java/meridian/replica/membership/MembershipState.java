@@ -77,7 +77,7 @@ public final class MembershipState implements Writable {
     }
 
     EpochAllowance epochAllowance(Moment now) {
-        return new EpochAllowance(records.allowances(), now.ticks());
+        return new EpochAllowance(records.allowances(), roster, now.ticks());
     }
 
     /// Whether the bank has ended so many epochs that it gets no seat, and no new key for the one that it has.

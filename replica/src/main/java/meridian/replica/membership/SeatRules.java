@@ -41,7 +41,7 @@ final class SeatRules {
                 roster.isCandidate(joining),
                 joining.name() + " is not a standby of a bank in good standing with no seat");
         require(
-                draft.epochAllowance().allows(new Move(leaving.name(), joining.name()), roster),
+                draft.epochAllowance().allows(new Move(leaving.name(), joining.name())),
                 "the bank of " + joining.name() + " has ended too many epochs to take a seat");
         requireSupport(draft, offered);
         Act.Swap swap = withValidAttestations(draft, offered);

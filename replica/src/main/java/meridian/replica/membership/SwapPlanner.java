@@ -49,7 +49,7 @@ final class SwapPlanner {
         EpochAllowance allowance = state.epochAllowance(now);
         return roster.nodes().stream()
                 .filter(node -> roster.isCandidate(node)
-                        && leaving.stream().anyMatch(member -> allowance.allows(new Move(member, node.name()), roster))
+                        && leaving.stream().anyMatch(member -> allowance.allows(new Move(member, node.name())))
                         && validAttestationOf(node.name(), roster, now).isPresent())
                 .map(Node::name)
                 .toList();
@@ -68,7 +68,7 @@ final class SwapPlanner {
         return leaving.stream()
                 .flatMap(member -> standbys.stream()
                         .map(standby -> new Move(member, standby))
-                        .filter(move -> state.epochAllowance(now).allows(move, state.roster()))
+                        .filter(move -> state.epochAllowance(now).allows(move))
                         .min(best)
                         .stream())
                 .toList();
@@ -93,7 +93,7 @@ final class SwapPlanner {
         LostSeats lost = state.lostSeats(now);
         return moves.stream()
                 .filter(move -> !lost.isOnProbation(move.joining()))
-                .filter(move -> state.epochAllowance(now).allows(move, state.roster()))
+                .filter(move -> state.epochAllowance(now).allows(move))
                 .toList();
     }
 

@@ -16,6 +16,8 @@ import meridian.protocol.act.Enactment;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Writer;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,39 @@ class BoundsTest {
 
         ledger.pass(Duration.ofHours(12));
         ledger.enact(ledger.swap("node-2", "node-1"));
+    }
+
+    @Test
+    void onADayWhenEveryBankFailsOftenADeadMemberStillFindsASuccessor() {
+        for (int failure = 0; failure < 20 * EpochAllowance.BURST; failure++) {
+            ledger.pass(Duration.ofSeconds(10));
+            String dead = ledger.roster().committee().member(0).name();
+            var standbys = ledger.roster().nodes(Role.STANDBY).stream().map(Node::name).toList();
+            var moves = SwapPlanner.replacements(List.of(dead), standbys, ledger.state, ledger.now);
+            assertEquals(1, moves.size(), "after " + failure + " failures");
+            ledger.enact(ledger.swap(dead, moves.getFirst().joining()));
+        }
+
+        assertEquals(
+                ledger.roster().committee().faults(),
+                ledger.roster().banks().stream()
+                        .filter(bank -> ledger.state.hasUsedUpItsEpochs(bank, ledger.now))
+                        .count());
+    }
+
+    @Test
+    void liarsGainNoMoreFromAnHonestBankInDebtThanThatBankUsed() {
+        useUpEpochsOfNode1();
+        ledger.enact(ledger.swap("node-1", "node-8"));
+        long before = ledger.roster().committee().epoch();
+
+        for (int attempt = 0; attempt < 100; attempt++) {
+            ledger.pass(Duration.ofMinutes(1));
+            tryTo(ledger.newVotingKey("node-2"));
+            tryTo(ledger.newVotingKey("node-3"));
+        }
+
+        assertEquals(2 * (EpochAllowance.BURST + 1), ledger.roster().committee().epoch() - before);
     }
 
     @Test
