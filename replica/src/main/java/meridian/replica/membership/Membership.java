@@ -110,7 +110,7 @@ public final class Membership implements Part {
             loop.post(() -> enter(committee, commit.height()));
         watch.executed(commit, blockBytes, loop.nanoTime());
         if (before != null && !before.state().hash().equals(state.hash()))
-            logActsAbove(before.executed().height(), state);
+            loop.post(() -> logActsAbove(before.executed().height(), state));
     }
 
     /// Whether the next block would enact it, as far as this node has executed. Any thread may ask.
