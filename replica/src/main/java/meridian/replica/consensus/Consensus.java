@@ -153,6 +153,11 @@ public final class Consensus {
         return block;
     }
 
+    /// Takes up the epoch's first block, which this key proposed before it entered.
+    public void proposedAhead(Block block, Proposal proposal, long nowNanos) {
+        if (block.header().epoch() == committee.epoch() && view == 1) keep(proposal, tree.add(block), nowNanos);
+    }
+
     /// Does whatever the headers and batches that have arrived make possible.
     public void advance() {
         finalizer.advance();

@@ -248,7 +248,9 @@ public final class Follower implements Part {
 
     private void learn(EpochChain chain) {
         EpochChain before = epochs.getAndUpdate(known -> chain.epoch() > known.epoch() ? chain : known);
-        if (chain.epoch() > before.epoch()) withBlocks(store -> store.learn(chain));
+        if (chain.epoch() <= before.epoch()) return;
+        withBlocks(store -> store.learn(chain));
+        execute(pipeline::takeKnownHandover);
     }
 
     private void onDurable(long height) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Block;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.follower.FollowerStatus.Phase;
@@ -81,6 +82,16 @@ final class Pipeline {
         durable(durableHeight);
         if (anchor != null) reads.certified(anchor);
         reads.settled(loaded);
+        takeKnownHandover();
+    }
+
+    /// A handover can be stored, or learnt from a peer, without the blocks that lead to it. It certifies them all the
+    /// same, and its committee may no longer have a quorum to do that again.
+    void takeKnownHandover() {
+        Commit last = ledger == null ? null : certified;
+        if (last == null) return;
+        long epoch = last.endsEpoch() ? last.epoch() + 1 : last.epoch();
+        if (follower.epochs().endOf(epoch) instanceof Handover.Certified(var certificate)) certified(certificate);
     }
 
     void awaitTransfer() {

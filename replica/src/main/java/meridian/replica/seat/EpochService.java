@@ -3,6 +3,7 @@ package meridian.replica.seat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
@@ -42,11 +43,16 @@ import org.jspecify.annotations.Nullable;
 /// This node's service in one epoch's committee. It joins the voting mechanism to the parts that drive it, and holds
 /// the one table of which message goes where.
 final class EpochService {
+    /// Whom to tell as the epoch ends: when this member has signed its last result, and when it has gathered the
+    /// certificate of that.
+    record Ending(Consumer<Standing> signed, Consumer<Certificate<Commit>> certified) {}
+
     private final Seat seat;
     private final SigningGuard guard;
     private final NodeState node;
     private final Execution execution;
     private final ResultFeed feed;
+    private final Ending ending;
     private final BlockTree tree;
     private final Consensus consensus;
     private final Pace pace;
@@ -69,7 +75,8 @@ final class EpochService {
 
     /// Everything up to `standing` is certified.
     EpochService(
-            Seat seat, SigningGuard guard, NodeState node, Execution execution, ResultFeed feed, Standing standing) {
+            Seat seat, SigningGuard guard, NodeState node, Execution execution, ResultFeed feed, Standing standing, Ending ending) {
+        this.ending = ending;
         this.seat = seat;
         this.guard = guard;
         this.node = node;
@@ -94,9 +101,10 @@ final class EpochService {
     }
 
     /// Starts voting, given the blocks that this key had backed before a restart.
-    void start(List<Block> journaled) {
+    void start(List<Block> journaled, @Nullable FirstBlock first) {
         measure(0);
         consensus.start(journaled);
+        if (first != null) consensus.proposedAhead(first.block(), first.proposal(), seat.now());
         heartbeats.resend();
         seat.every(node.timing().nanos(Span.TICK), this::tick);
         seat.every(node.timing().nanos(Span.HEARTBEAT_INTERVAL), heartbeats::resend);
@@ -111,6 +119,20 @@ final class EpochService {
 
     boolean uses(@Nullable SigningGuard other) {
         return guard.equals(other);
+    }
+
+    /// Whether the block is in the journal because this member's own ordering made it final.
+    boolean hasDecided(Commit commit) {
+        return consensus.hasDecided(commit.block());
+    }
+
+    void signWhatIsDecided() {
+        certifier.signWhatIsDecided();
+    }
+
+    @Nullable
+    Block firstBlockAfter(Standing end) {
+        return proposer.firstBlockAfter(end);
     }
 
     boolean isFarBehind() {
@@ -210,10 +232,11 @@ final class EpochService {
                 waste.bytes(keysChangedNanos != null
                         && nowNanos - keysChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
         tellReach(commit);
-        if (consensus.hasDecided(commit.block())) {
+        if (hasDecided(commit)) {
             certifier.sign(commit, signed -> {
                 feed.push(signed, results);
                 stopwatch.committed(seat.index(), commit.height(), seat.now());
+                if (commit.endsEpoch()) seat.post(() -> ending.signed().accept(standing));
             });
         }
     }
@@ -226,6 +249,7 @@ final class EpochService {
     private void gathered(Certificate<Commit> certificate) {
         certified(certificate);
         execution.certified(certificate);
+        if (certificate.statement().endsEpoch()) ending.certified().accept(certificate);
     }
 
     void certified(Certificate<Commit> certificate) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
@@ -17,6 +18,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.Message;
@@ -24,6 +26,8 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import meridian.replica.liveness.Waste;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
@@ -59,9 +63,10 @@ public final class Ordering implements Part {
     private final ActDesk actDesk;
     private final ResultFeed feed;
     private final NodeState node;
+    private final Succession succession = new Succession();
     private @Nullable Standing standing;
     private @Nullable Certificate<Commit> certificate;
-    private long durableHeight;
+    private @Nullable FirstBlock firstBlock;
     private boolean halted;
     private boolean diverged;
     private @Nullable EpochService service;
@@ -120,6 +125,7 @@ public final class Ordering implements Part {
     /// The state was loaded or replaced, and is certified.
     public void restored(Standing next) {
         loop.post(() -> {
+            succession.needsLog(next.height());
             follow(next);
             showLastCommit();
             if (service != null
@@ -138,8 +144,10 @@ public final class Ordering implements Part {
             }
             if (guard != null) guard.follow(block);
             node.acts().remove(block.acts());
+            if (service == null || !service.hasDecided(commit)) succession.needsLog(commit.height());
             if (service != null) service.executed(next, block, waste, results);
             follow(next);
+            if (commit.endsEpoch()) reconsiderSeat();
         });
     }
 
@@ -149,16 +157,17 @@ public final class Ordering implements Part {
             certificate = next;
             router.certified(next.statement());
             if (service != null) service.certified(next);
+            if (succession.learn(next)) reconsiderSeat();
         });
     }
 
     /// The block log holds everything up to this height, with its certificate.
     public void durable(long height) {
         loop.post(() -> {
-            // A late sync of the block log may report less than a state that was fetched meanwhile.
-            durableHeight = Math.max(durableHeight, height);
+            succession.logged(height);
             journal.release(height);
             reconsiderSeat();
+            if (service != null) service.signWhatIsDecided();
         });
     }
 
@@ -237,12 +246,11 @@ public final class Ordering implements Part {
         fence.follow(next.roster(), next.commit().timeMillis());
     }
 
-    /// A new epoch is entered only once the certificate that opens it is durable here. Otherwise a crash could
-    /// leave a key that has moved on beside a ledger that has not.
     private void reconsiderSeat() {
         if (standing == null) return;
         Committee committee = standing.roster().committee();
-        boolean opened = durableHeight >= committee.firstHeight() - 1;
+        Certificate<Commit> handover = succession.isLogged(committee) ? null : succession.toJournal(standing);
+        boolean opened = handover != null || succession.isLogged(committee);
         if (service != null
                 && (halted
                         || !service.uses(fence.guard())
@@ -253,7 +261,37 @@ public final class Ordering implements Part {
             node.acts().clear();
         }
         SigningGuard guard = service == null && opened && !halted ? fence.guardFor(committee) : null;
-        if (guard != null) takeSeat(guard, committee, standing);
+        if (guard != null) takeSeat(guard, committee, standing, handover);
+        SigningGuard holder = fence.guard();
+        if (holder == null) return;
+        holder.logged(succession.loggedHeight());
+        if (service == null) finishEpoch(holder, standing);
+    }
+
+    /// A restart may find the handover on disk, and the last blocks before it only in the journal.
+    private void finishEpoch(SigningGuard guard, Standing from) {
+        Certificate<Commit> held = guard.handover();
+        if (held != null) {
+            succession.learn(held);
+            execution.certified(held);
+        }
+        succession.leftOfEpoch(from, fence.journaledBlocks()).forEach(execution::finalized);
+    }
+
+    /// This saves the trip that the handover's certificate takes: the block arrives as the others enter its epoch.
+    private void proposeAhead(Standing end) {
+        Committee next = end.roster().committee();
+        SigningGuard guard = fence.guardFor(next);
+        if (service == null || guard == null || next.seatOf(self) != next.leaderSeat(1)) return;
+        Block block = service.firstBlockAfter(end);
+        Signed<Vote> signed = block == null ? null : guard.proposeAhead(end.commit(), block.header());
+        if (block == null || signed == null) return;
+        firstBlock = new FirstBlock(block, new Proposal(block.header(), signed.signature()));
+        seatIn(next).broadcast(firstBlock.proposal());
+    }
+
+    private Seat seatIn(Committee committee) {
+        return new Seat(committee, committee.seatOf(self), countingDomain, loop, platform.network());
     }
 
     /// Must come before the key signs anything newer, since its record keeps only the last.
@@ -263,21 +301,25 @@ public final class Ordering implements Part {
         if (last != null && standing != null && last.height() <= standing.height()) execution.signedEarlier(last);
     }
 
-    private void takeSeat(SigningGuard guard, Committee committee, Standing from) {
+    private void takeSeat(
+            SigningGuard guard, Committee committee, Standing from, @Nullable Certificate<Commit> handover) {
         showLastCommit();
         int index = committee.seatOf(self);
         // Once the epoch has a certified block, no view can start from the block before it.
         Hash blockBefore =
                 from.height() == committee.firstHeight() - 1 ? from.commit().block() : Hash.ZERO;
         if (!guard.enter(committee, index, blockBefore)) return;
+        if (handover != null) guard.holdHandover(handover);
+        succession.needsLog(committee.firstHeight() - 1);
         LOG.log(Level.INFO, "takes seat " + index + " of epoch " + committee.epoch() + " at height " + from.height());
         router.sightings().saw(committee, guard.lock());
         router.sightings().saw(committee, certificate);
-        var seat = new Seat(committee, index, countingDomain, loop, platform.network());
-        var next = new EpochService(seat, guard, node, execution, feed, from);
+        var ending = new EpochService.Ending(this::proposeAhead, this::certified);
+        var next = new EpochService(seatIn(committee), guard, node, execution, feed, from, ending);
         service = next;
         if (certificate != null) next.certified(certificate);
-        next.start(fence.takeJournaledBlocks());
+        next.start(fence.takeJournaledBlocks(), firstBlock);
+        firstBlock = null;
         router.routeTo(next);
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Holding;
@@ -22,6 +23,7 @@ import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Heads;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
+import org.jspecify.annotations.Nullable;
 
 /// Takes this node's turns: streams blocks on top of its own last one, without waiting for their votes, and then hands
 /// over. [Pace] says when and how much, and [FairSelector] and [AvailabilityGate] say what.
@@ -136,6 +138,23 @@ final class Proposer {
 
         if (!batches.isEmpty()) keepBeating(nowNanos);
         if (next != seat.index()) turnView = 0;
+    }
+
+    /// The next epoch's first block, with all that has waited since the block that ends this one, if anything has.
+    @Nullable
+    Block firstBlockAfter(Standing end) {
+        long nowNanos = seat.now();
+        node.arrivals().collect();
+        var inFlight = new InFlight(end.heads().size(), List.of());
+        List<Batch> batches = selector.select(
+                new Heads(end.heads()),
+                pace.budgetBytes(inFlight),
+                inFlight::assuredBytes,
+                (batch, taken) -> gate.lets(batch, taken, nowNanos));
+        if (batches.isEmpty()) return null;
+        var start = ChainEnd.ofEpoch(end.roster().committee(), end.commit().block());
+        long timeMillis = Math.max(end.commit().timeMillis(), timeToStampMillis());
+        return start.childBlock(timeMillis, batches, List.of(), start.proposer(), null);
     }
 
     private void begin(Path base, long nowNanos) {

@@ -6,6 +6,8 @@ import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 import meridian.replica.port.Platform;
 
 /// What a stopped member had accepted as final. Any of it may be behind a certificate that only a gateway holds: a
@@ -20,13 +22,22 @@ public final class DecidedBlocks {
     public static List<Block> above(long height, Platform platform, SignatureScheme scheme) {
         SigningRecord record = SigningRecord.open(platform, scheme, SEGMENT_BYTES);
         if (record == null) return List.of();
-        var byHash = new HashMap<Hash, Block>();
-        record.takeRecoveredBlocks().forEach(block -> byHash.put(block.hash(), block));
-        Decision last = record.marks().decided();
+        List<Block> journaled = record.takeRecoveredBlocks();
+        Marks marks = record.marks();
         record.close();
+        // A key signs no COMMIT in an epoch whose handover the block log lacks.
+        Certificate<Commit> handover = marks.handover();
+        if (handover != null && handover.statement().height() > height)
+            return leadingTo(handover.statement().block(), height, journaled);
+        return marks.decided() == null ? List.of() : leadingTo(marks.decided().block(), height, journaled);
+    }
+
+    /// The block `last` and its ancestors above `height`, oldest first, as far back as `among` has them.
+    public static List<Block> leadingTo(Hash last, long height, List<Block> among) {
+        var byHash = new HashMap<Hash, Block>();
+        among.forEach(block -> byHash.put(block.hash(), block));
         var chain = new ArrayList<Block>();
-        Block block = last == null ? null : byHash.get(last.block());
-        for (;
+        for (Block block = byHash.get(last);
                 block != null && block.height() > height;
                 block = byHash.get(block.header().parent())) chain.add(block);
         return List.copyOf(chain.reversed());

@@ -89,6 +89,11 @@ public final class Fence {
         return guard;
     }
 
+    /// The blocks from the journal, until they are taken.
+    public List<Block> journaledBlocks() {
+        return journaled;
+    }
+
     /// The blocks from the journal. They are handed over once.
     public List<Block> takeJournaledBlocks() {
         List<Block> blocks = journaled;

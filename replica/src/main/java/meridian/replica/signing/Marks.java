@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// @param tip its tip in the epoch
 /// @param decided accounts for its COMMITs in the epoch, which follow from the blocks
 /// @param committed its last COMMIT as of the last sync, kept to notice an execution that no longer agrees
+/// @param handover the certificate that opened the epoch, until the block log has it
 record Marks(
         long epoch,
         long view,
@@ -29,10 +30,11 @@ record Marks(
         @Nullable Certificate<Vote> lock,
         @Nullable Tip tip,
         @Nullable Decision decided,
-        @Nullable Commit committed)
+        @Nullable Commit committed,
+        @Nullable Certificate<Commit> handover)
         implements Writable {
     /// A key that has signed nothing. No view is numbered zero.
-    static final Marks NONE = new Marks(0, 0, InView.openedBy(null), null, null, null, null);
+    static final Marks NONE = new Marks(0, 0, InView.openedBy(null), null, null, null, null, null);
 
     /// The marks that end with the view.
     ///
@@ -52,11 +54,11 @@ record Marks(
     }
 
     Marks inEpoch(long next) {
-        return new Marks(next, 1, InView.openedBy(null), null, null, null, committed);
+        return new Marks(next, 1, InView.openedBy(null), null, null, null, committed, null);
     }
 
     Marks inView(long next, @Nullable Nullification cause) {
-        return new Marks(epoch, next, InView.openedBy(cause), lock, tip, decided, committed);
+        return new Marks(epoch, next, InView.openedBy(cause), lock, tip, decided, committed, handover);
     }
 
     Marks leading() {
@@ -73,11 +75,11 @@ record Marks(
                 && lock.statement().view() == view
                 && block.height() - lock.statement().height() <= Tip.MAX_ABOVE_LOCK;
         return new Marks(
-                epoch, view, next, lock, isTip ? new Tip(block.rank(), block.hash()) : tip, decided, committed);
+                epoch, view, next, lock, isTip ? new Tip(block.rank(), block.hash()) : tip, decided, committed, handover);
     }
 
     Marks locking(Certificate<Vote> notarization) {
-        return new Marks(epoch, view, inView, notarization, tip, decided, committed);
+        return new Marks(epoch, view, inView, notarization, tip, decided, committed, handover);
     }
 
     Marks nullifying() {
@@ -85,15 +87,19 @@ record Marks(
     }
 
     Marks deciding(Decision decision) {
-        return new Marks(epoch, view, inView, lock, tip, decision, committed);
+        return new Marks(epoch, view, inView, lock, tip, decision, committed, handover);
     }
 
     Marks committing(Commit commit) {
-        return new Marks(epoch, view, inView, lock, tip, decided, commit);
+        return new Marks(epoch, view, inView, lock, tip, decided, commit, handover);
+    }
+
+    Marks holding(@Nullable Certificate<Commit> certificate) {
+        return new Marks(epoch, view, inView, lock, tip, decided, committed, certificate);
     }
 
     private Marks with(InView next) {
-        return new Marks(epoch, view, next, lock, tip, decided, committed);
+        return new Marks(epoch, view, next, lock, tip, decided, committed, handover);
     }
 
     /// Whether a key with these marks cannot have signed the statement yet. If it has, the marks are from an old disk.
@@ -104,8 +110,18 @@ record Marks(
                         ? commit.epoch() > epoch
                         : decided == null || commit.height() > decided.height();
             case Nullify nullify -> isLater(nullify.epoch(), nullify.view(), !inView.nullified);
+            case Vote vote when mayBeProposedAhead(vote) -> false;
             case Vote vote -> isLater(vote.epoch(), vote.view(), isLaterInView(vote));
         };
+    }
+
+    /// The decision on an epoch's last block accounts for the next epoch's first PROPOSE.
+    private boolean mayBeProposedAhead(Vote vote) {
+        return vote.kind() == Vote.Kind.PROPOSE
+                && vote.epoch() == epoch + 1
+                && vote.view() == 1
+                && decided != null
+                && vote.height() - 1 <= decided.height();
     }
 
     private boolean isLater(long otherEpoch, long otherView, boolean laterInView) {
@@ -131,7 +147,8 @@ record Marks(
                 in.optional(Certificate::readVote),
                 in.optional(Tip::read),
                 in.optional(Decision::read),
-                in.optional(Commit::read));
+                in.optional(Commit::read),
+                in.optional(Certificate::readCommit));
     }
 
     /// Version 1 names no chain, so the key can only leave the view that it was in. Its lock and its decision carry
@@ -145,13 +162,13 @@ record Marks(
         Certificate<Vote> lock = in.optional(Certificate::readVote);
         var inView = new InView(
                 in.optional(Nullification::read), led, notarized == null ? 0 : notarized.height(), null, nullified);
-        return new Marks(epoch, view, inView, lock, null, in.optional(Decision::read), in.optional(Commit::read));
+        return new Marks(epoch, view, inView, lock, null, in.optional(Decision::read), in.optional(Commit::read), null);
     }
 
     @Override
     public void write(Writer out) {
         out.u64(epoch).u64(view).optional(inView.opening).bool(inView.led).u64(inView.notarizedHeight);
         out.optional(inView.chain).bool(inView.nullified);
-        out.optional(lock).optional(tip).optional(decided).optional(committed);
+        out.optional(lock).optional(tip).optional(decided).optional(committed).optional(handover);
     }
 }

@@ -46,22 +46,68 @@ public final class SigningGuard {
     /// Whether the chain that it backs has passed through its last proposal.
     private boolean backsOwnBlocks;
 
+    /// The next epoch's first block, from when this process has proposed it until it leads there.
+    private @Nullable ChainEnd proposedAhead;
+
+    /// What an earlier life of this key had decided.
+    private final @Nullable Decision inherited;
+
     public SigningGuard(SigningDomain domain, Journal journal, Journal.Opened record) {
         this.domain = domain;
         this.journal = journal;
         this.signer = record.signer;
         this.marks = record.marks;
+        this.inherited = marks.decided();
     }
 
     /// Takes this key's seat in a committee, unless it has none or has already moved on to a later epoch.
     public boolean enter(Committee committee, int ownSeat, Hash blockBefore) {
         if (!committee.member(ownSeat).votingKey().equals(key()) || committee.epoch() < marks.epoch()) return false;
-        if (committee.epoch() > marks.epoch() || marks.view() == 0) marks = marks.inEpoch(committee.epoch());
+        if (committee.epoch() > marks.epoch() || marks.view() == 0) {
+            boolean hasLed = ownSeat == committee.leaderSeat(1) && mayHaveProposedIn(committee);
+            marks = marks.inEpoch(committee.epoch());
+            if (hasLed) marks = marks.leading();
+        }
         seat = ownSeat;
         this.committee = committee;
         baseBlock = blockBefore;
         ledView = 0;
         return true;
+    }
+
+    /// Rule 8: keeps the certificate that opened this epoch in the record, from the key's first sync in it. The key
+    /// signs no COMMIT until [#logged] has reached it.
+    public void holdHandover(Certificate<Commit> handover) {
+        marks = marks.holding(handover);
+    }
+
+    /// The block log holds everything up to this height.
+    public void logged(long height) {
+        Certificate<Commit> handover = marks.handover();
+        if (handover != null && handover.statement().height() <= height) marks = marks.holding(null);
+    }
+
+    /// The certificate that opened the key's epoch, if the block log may lack it.
+    public @Nullable Certificate<Commit> handover() {
+        return marks.handover();
+    }
+
+    /// Rule 9: PROPOSE, for the next epoch's first block, before this epoch's end is certified. The durable decision on
+    /// that end stands for the claim to lead there, so a key that restarts with it does not lead that view.
+    public @Nullable Signed<Vote> proposeAhead(Commit end, BlockHeader block) {
+        Committee next = end.nextCommittee();
+        if (next == null || end.epoch() != marks.epoch() || !hasDurablyDecided(end) || contradicts(end)) return null;
+        int leader = next.leaderSeat(1);
+        if (!next.member(leader).votingKey().equals(key())
+                || mayHaveProposedIn(next)
+                || !ChainEnd.ofEpoch(next, end.block()).isContinuedBy(block)) return null;
+        proposedAhead = ChainEnd.at(block);
+        return sign(block.vote(Vote.Kind.PROPOSE), leader);
+    }
+
+    private boolean mayHaveProposedIn(Committee next) {
+        return (proposedAhead != null && proposedAhead.epoch() == next.epoch())
+                || (inherited != null && inherited.height() >= next.firstHeight() - 1);
     }
 
     /// Rule 5: moves to the view after a nullified one, and never back.
@@ -74,10 +120,13 @@ public final class SigningGuard {
     /// Claims the right to propose in this view, once ever. Proposals then need no sync of their own, and a process
     /// that has restarted takes no more turns in the view.
     public boolean lead(Runnable whenDurable) {
-        if (marks.inView().led() || hasNullified()) return false;
+        boolean hasBegun = proposedAhead != null && proposedAhead.epoch() == marks.epoch() && marks.view() == 1;
+        if ((marks.inView().led() && !hasBegun) || hasNullified()) return false;
         marks = marks.leading();
         ledView = marks.view();
-        proposed = null;
+        proposed = hasBegun ? proposedAhead : null;
+        backsOwnBlocks = false;
+        if (hasBegun) proposedAhead = null;
         journal.afterSync(marks, whenDurable);
         return true;
     }
@@ -193,7 +242,7 @@ public final class SigningGuard {
 
     /// Rule 7: COMMIT, for a block whose decision is durable, and never past the end of the epoch.
     public @Nullable Signed<Commit> commit(Commit commit) {
-        if (commit.epoch() != marks.epoch() || journal.durable().lack(commit) || contradicts(commit)) return null;
+        if (commit.epoch() != marks.epoch() || !hasDurablyDecided(commit) || contradicts(commit)) return null;
         Commit last = marks.committed();
         boolean later = last == null || commit.height() > last.height();
         if (later && last != null && last.endsEpoch() && last.epoch() == commit.epoch()) return null;
@@ -203,7 +252,7 @@ public final class SigningGuard {
 
     /// Whether a COMMIT for this result could be signed now, as far as the disk is concerned.
     public boolean hasDurablyDecided(Commit commit) {
-        return !journal.durable().lack(commit);
+        return marks.handover() == null && !journal.durable().lack(commit);
     }
 
     /// Whether this result differs from what the key has decided or signed for the same height.
