@@ -61,6 +61,10 @@ public record Counts(Map<Measure, Long> values) {
         LIARS_LARGEST_LOG_KIB(Math::max),
         /// Those that showed rival proposals.
         LIARS_PROVED(Long::sum),
+        /// Outages after which a quorum of the new committee alone was not enough.
+        OUTAGES_INSIDE_A_HANDOVER(Long::sum),
+        /// From the start of every node to the end of a convicted member's last epoch.
+        SLOWEST_EVICTION_MS(Math::max),
         /// Equal for equal runs, and so for equal ranges of seeds on the same build.
         FINGERPRINT((one, other) -> one ^ other);
 

@@ -7,7 +7,8 @@ import meridian.testkit.simulation.Consortium;
 /// The stories that a seed tells, each on a consortium of its own.
 public enum Plot {
     FAULTS,
-    LIARS;
+    LIARS,
+    OUTAGE;
 
     /// Runs a seed to its end.
     ///
@@ -17,6 +18,10 @@ public enum Plot {
             case FAULTS -> RandomRun.run(seed);
             case LIARS -> {
                 var run = new LiarsRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case OUTAGE -> {
+                var run = new OutageRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
         };
