@@ -138,7 +138,8 @@ final class MemberWatch {
     private boolean hasOneToSpare(Roster roster, long nowNanos) {
         return others.values().stream()
                         .filter(conduct -> conduct.lagNanos(own, nowNanos) < RUNNING_NANOS)
-                        .flatMap(conduct -> Stream.ofNullable(roster.node(conduct.member().name())))
+                        .flatMap(conduct ->
+                                Stream.ofNullable(roster.node(conduct.member().name())))
                         .filter(roster::mayHoldSeat)
                         .count()
                 >= roster.committee().quorum();

@@ -75,7 +75,13 @@ final class EpochService {
 
     /// Everything up to `standing` is certified.
     EpochService(
-            Seat seat, SigningGuard guard, NodeState node, Execution execution, ResultFeed feed, Standing standing, Ending ending) {
+            Seat seat,
+            SigningGuard guard,
+            NodeState node,
+            Execution execution,
+            ResultFeed feed,
+            Standing standing,
+            Ending ending) {
         this.ending = ending;
         this.seat = seat;
         this.guard = guard;

@@ -39,7 +39,8 @@ final class Succession {
     /// Takes a valid certificate, and says whether it is a handover that was not known.
     boolean learn(Certificate<Commit> certificate) {
         Commit commit = certificate.statement();
-        if (!commit.endsEpoch() || (handover != null && commit.epoch() <= handover.statement().epoch())) return false;
+        if (!commit.endsEpoch()
+                || (handover != null && commit.epoch() <= handover.statement().epoch())) return false;
         handover = certificate;
         return true;
     }

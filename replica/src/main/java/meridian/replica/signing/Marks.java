@@ -75,7 +75,14 @@ record Marks(
                 && lock.statement().view() == view
                 && block.height() - lock.statement().height() <= Tip.MAX_ABOVE_LOCK;
         return new Marks(
-                epoch, view, next, lock, isTip ? new Tip(block.rank(), block.hash()) : tip, decided, committed, handover);
+                epoch,
+                view,
+                next,
+                lock,
+                isTip ? new Tip(block.rank(), block.hash()) : tip,
+                decided,
+                committed,
+                handover);
     }
 
     Marks locking(Certificate<Vote> notarization) {

@@ -66,7 +66,8 @@ class BoundsTest {
         for (int failure = 0; failure < 20 * EpochAllowance.BURST; failure++) {
             ledger.pass(Duration.ofSeconds(10));
             String dead = ledger.roster().committee().member(0).name();
-            var standbys = ledger.roster().nodes(Role.STANDBY).stream().map(Node::name).toList();
+            var standbys =
+                    ledger.roster().nodes(Role.STANDBY).stream().map(Node::name).toList();
             var moves = SwapPlanner.replacements(List.of(dead), standbys, ledger.state, ledger.now);
             assertEquals(1, moves.size(), "after " + failure + " failures");
             ledger.enact(ledger.swap(dead, moves.getFirst().joining()));

@@ -57,7 +57,8 @@ class HandoverTest {
 
         assertEquals(3, proposed.minus(ended).dividedBy(TRIP));
         Duration calm = longestWait(ended.minusMillis(500), ended.minusMillis(100));
-        Duration added = longestWait(ended.minusMillis(100), ended.plusMillis(300)).minus(calm);
+        Duration added =
+                longestWait(ended.minusMillis(100), ended.plusMillis(300)).minus(calm);
         assertTrue(added.dividedBy(TRIP) <= 3, added.toString());
         assertEquals(1, consortium.view());
     }
@@ -109,7 +110,8 @@ class HandoverTest {
     /// No design can do without this window: see `docs/membership.md`.
     @Test
     void untilTheHandoverIsCertifiedItTakesAQuorumOfEachCommittee() {
-        await(message -> message instanceof Committed(var commit) && commit.statement().endsEpoch());
+        await(message ->
+                message instanceof Committed(var commit) && commit.statement().endsEpoch());
         cutAllPower();
 
         staying.subList(2, 6).forEach(Host::start);

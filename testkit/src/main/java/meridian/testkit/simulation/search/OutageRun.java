@@ -47,7 +47,8 @@ final class OutageRun {
         consortium.startAll();
         consortium.awaitService();
         consortium.network().tap((_, message) -> {
-            if (message instanceof Proposal proposal) isActProposed |= !proposal.header().acts().isEmpty();
+            if (message instanceof Proposal proposal)
+                isActProposed |= !proposal.header().acts().isEmpty();
         });
         var traffic = consortium.startTraffic((double) dice.scale(2, 100));
         consortium.after(Duration.ofSeconds(2), traffic::stop);
@@ -69,7 +70,8 @@ final class OutageRun {
         var others = new ArrayList<>(consortium.members());
         others.remove(cheat);
         cheat.corrupt(new Whisperer(dice.pick(others).name()));
-        consortium.await("the conviction", () -> !consortium.nodes(Role.CONVICTED).isEmpty());
+        consortium.await(
+                "the conviction", () -> !consortium.nodes(Role.CONVICTED).isEmpty());
         consortium.runFor(dice.millis(1, 500));
         failEverywhere();
         Duration started = consortium.now();
@@ -88,7 +90,12 @@ final class OutageRun {
         if (dice.nextBoolean()) leaver.pause();
         else leaver.cutPower();
         consortium.await("a swap is proposed", () -> isActProposed);
-        consortium.runFor(consortium.network().weather().betweenSites().multipliedBy(dice.nextInt(500)).dividedBy(100));
+        consortium.runFor(consortium
+                .network()
+                .weather()
+                .betweenSites()
+                .multipliedBy(dice.nextInt(500))
+                .dividedBy(100));
         consortium.runFor(dice.millis(1, 20));
         failEverywhere();
         Committee known = consortium.committee();
@@ -97,7 +104,11 @@ final class OutageRun {
         if (!isHandoverStored(old)) {
             if (!known.equals(old)) counts.put(Measure.OUTAGES_INSIDE_A_HANDOVER, 1L);
             startQuorumOf(old);
-            consortium.within(Recovery.PROMISED).await("the old committee's work", () -> consortium.committee().epoch() > old.epoch() || isServing());
+            consortium
+                    .within(Recovery.PROMISED)
+                    .await(
+                            "the old committee's work",
+                            () -> consortium.committee().epoch() > old.epoch() || isServing());
             startQuorumOf(consortium.committee());
         }
         serveEveryBank();
@@ -109,7 +120,8 @@ final class OutageRun {
 
     private boolean isHandoverStored(Committee old) {
         return consortium.nodes().stream()
-                .anyMatch(node -> node.isUp() && node.replica().follower().epochs().epoch() > old.epoch());
+                .anyMatch(node ->
+                        node.isUp() && node.replica().follower().epochs().epoch() > old.epoch());
     }
 
     /// The gateways go too, since what they remember must not be needed.
