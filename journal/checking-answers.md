@@ -20,7 +20,7 @@ Four members and two gateway processes of 1.0.0, one bank with a spare, 800 tran
 
 | Seed and duel | `STATUS_TRUE` | `NEW_ONCE` | `REFUSED_STAYS_OUT` | `READS_ADVANCE` | `READS_CURRENT` |
 |---|---|---|---|---|---|
-| 1: three rounds of drawn lengths | 387 | 0 | 0 | Over 8 | 462 |
+| 1: three rounds of drawn lengths | 387 | 0 | 0 | 49 | 462 |
 | 2: callers also resend what they were just told | 386 | 0 | 0 | 44 | 515 |
 | 3: six rounds, long with a quorum and short without | 389 | 3 | 0 | 52 | 649 |
 
@@ -40,7 +40,7 @@ Four members, two gateways for each bank, and 800 or 1,200 transfers a second, o
 
 ## A starved tester
 
-An earlier run reported a wait of 10.3 s before any fault. The ledger certified that bank's transfers in 51 blocks during the gap. But the callers' 5 s timers fired up to 6 s late, twelve nodes all seemed silent at once, and no call got the `pending` that a gateway sends after 3 s. So the answers were most likely stuck in the tester. A later run at a load average of 190 showed the same signs with punctual timers, which points at the one thread that served all the tester's sockets. Each bank now has its own HTTP client, and the report names the callers' longest stall. That excuses nothing.
+An earlier run reported a wait of 10.3 s before any fault. The ledger certified that bank's transfers in 51 blocks during the gap. But the callers' 5 s timers fired up to 6 s late, eleven nodes all seemed silent at once, and no call got the `pending` that a gateway sends after 3 s. So the answers were most likely stuck in the tester. A later run at a load average of 190 showed the same signs with punctual timers, which points at the one thread that served all the tester's sockets. Each bank now has its own HTTP client, and the report names the callers' longest stall. That excuses nothing.
 
 ## Twins
 
