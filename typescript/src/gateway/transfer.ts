@@ -24,7 +24,8 @@ export const plainAccount = (account: string): string => account.replace(/-0+(\d
 
 function terms({ from, to, amount, deadline_ms, reference, linked }: Transfer) {
   const accounts = [from, to].map(plainAccount);
-  return [accounts, plainAmount(amount), deadline_ms, reference?.toLowerCase() ?? "", linked ?? false];
+  // As text, since a caller in plain JavaScript may well give a number.
+  return [accounts, plainAmount(amount), deadline_ms?.toString(), reference?.toLowerCase() ?? "", linked ?? false];
 }
 
 /** One spelling for "5", "05" and "5.00". */
