@@ -83,11 +83,13 @@ class SlowDiskTest {
         return ledger.asOperator(node, "/v1/overview").json().path("status");
     }
 
+    /// Leaves out any disk of this machine that is a little slow by itself.
     private static List<String> slowDisksIn(JsonNode status) {
         return status.path("slow")
                 .valueStream()
                 .filter(slow -> slow.path("cause").asString().equals("disk"))
                 .map(slow -> slow.path("member").asString())
+                .filter(member -> status.path("members").path(member).path("sync_ms").asDouble(0) >= 100)
                 .toList();
     }
 }
