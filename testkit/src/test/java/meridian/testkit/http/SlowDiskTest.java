@@ -89,7 +89,8 @@ class SlowDiskTest {
                 .valueStream()
                 .filter(slow -> slow.path("cause").asString().equals("disk"))
                 .map(slow -> slow.path("member").asString())
-                .filter(member -> status.path("members").path(member).path("sync_ms").asDouble(0) >= 100)
+                .filter(member ->
+                        status.path("members").path(member).path("sync_ms").asDouble(0) >= 100)
                 .toList();
     }
 }
