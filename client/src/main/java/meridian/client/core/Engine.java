@@ -130,8 +130,12 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         if (!tenure.isLive() || !roster.hasBank(environment.bank())) return;
         Letter letter = Letter.open(relay, certificates.epochs().domain(), roster.bank(environment.bank()));
         if (letter == null) return;
-        if (letter.kind().isFromWriter()) spare.receive(carrier, letter);
-        else guests.receive(carrier, letter);
+        if (letter.kind().isFromWriter()) {
+            spare.receive(carrier, letter);
+        } else if (letter.opening().equals(tenure.opening())) {
+            spare.calledAsWriter();
+            guests.receive(carrier, letter);
+        }
     }
 
     void connected(Peer.Node peer) {

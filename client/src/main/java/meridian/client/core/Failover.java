@@ -36,10 +36,12 @@ final class Failover {
     }
 
     private final Backoff patience = new Backoff(Duration.ofMillis(100), Duration.ofMillis(1600));
+    private final Lateness lateness = new Lateness();
     private long patienceNanos = patience.failed();
     private boolean isCalm = true;
     private long takeoverNanos;
     private @Nullable Probe unanswered;
+    private @Nullable Probe lastStraw;
     private boolean knowsOfNoWriter;
     private boolean isStalled;
     private long stalledNanos;
@@ -61,7 +63,10 @@ final class Failover {
     ///
     /// @param stalled the writer cannot get its batches certified, though this gateway sees the ledger go on
     void replied(long serial, boolean stalled, long nowNanos) {
-        if (unanswered != null && serial >= unanswered.serial) unanswered = null;
+        if (unanswered != null && serial >= unanswered.serial) {
+            lateness.heardAfter(nowNanos - unanswered.sentNanos, nowNanos);
+            unanswered = null;
+        }
         knowsOfNoWriter = false;
         if (stalled && !isStalled) stalledNanos = nowNanos;
         isStalled = stalled;
@@ -88,10 +93,18 @@ final class Failover {
         if (isStalled && nowNanos - stalledNanos > STALL_NANOS + patienceNanos) return true;
         if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         if (knowsOfNoWriter && isCalm) return true;
-        return nowNanos - unanswered.sentNanos >= Math.max(patienceNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
+        long allowedNanos = Math.max(patienceNanos, lateness.allowanceNanos(nowNanos));
+        return nowNanos - unanswered.sentNanos >= Math.max(allowedNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
+    }
+
+    /// The other gateway has called this one as its writer. If it was deposed a moment ago, it was only late.
+    void calledAsWriter(long nowNanos) {
+        if (lastStraw != null) lateness.heardAfter(nowNanos - lastStraw.sentNanos, nowNanos);
+        lastStraw = null;
     }
 
     void tookOver(long nowNanos) {
+        lastStraw = unanswered;
         forget();
         isCalm = false;
         takeoverNanos = nowNanos;

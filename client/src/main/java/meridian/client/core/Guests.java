@@ -37,8 +37,8 @@ final class Guests {
         this.reads = reads;
     }
 
+    /// Takes a letter to the present life.
     void receive(Peer.Node carrier, Letter letter) {
-        if (!letter.opening().equals(tenure.opening())) return;
         Guest guest = bySpare.get(letter.spare());
         if (guest == null) {
             if (bySpare.size() >= MAX_GUESTS) return;

@@ -125,6 +125,10 @@ final class Spare {
         if (letter.line() == lineNumber) forwards.receive(letter.frame());
     }
 
+    void calledAsWriter() {
+        failover.calledAsWriter(loop.nanoTime());
+    }
+
     private void heard(Letter letter) {
         heardNanos = loop.nanoTime();
         probing.reset();

@@ -222,6 +222,24 @@ class FailoverTest {
     }
 
     @Test
+    void gatewaysThatAreBothShortOfCpuLearnToWaitForEachOther() {
+        bank.gateways().forEach(gateway -> gateway.slowDown(ofMillis(20)));
+        var dice = consortium.newDice();
+        var callers = new ImpatientCallers(consortium, dice).start(bank, 10);
+        for (int stall = 0; stall < 40; stall++) {
+            SimGateway starved = dice.pick(bank.gateways());
+            starved.pause();
+            consortium.runFor(dice.millis(50, 400));
+            starved.resume();
+            consortium.runFor(dice.millis(100, 600));
+        }
+        callers.stop();
+
+        int takeovers = writer.takeovers() - 1 + spare.takeovers();
+        assertTrue(takeovers <= 4, takeovers + " takeovers");
+    }
+
+    @Test
     void withoutFaultsEveryTransferOfImpatientCallersIsCalledNewExactlyOnce() {
         var callers = new ImpatientCallers(consortium, consortium.newDice()).start(bank, 100);
         consortium.runFor(ofSeconds(3));
