@@ -13,9 +13,9 @@ percentiles, but needs agreeing clocks and more bytes in the most frequent frame
 and add, so Prometheus, `status` and `bench` on several hosts all use the same two numbers. The price is that there are
 only means, and that the trip from a gateway is a remainder.
 
-**Lateness is counted from the proposal, not from the quorum.** The lag that membership judges by is relative to the
-observer's own results. With more than f slow members every quorum waits for one of them, so it shows nobody as late. A
-vote's delay after the proposal, less the round trip, depends on that member alone.
+**Lateness is counted from the proposal, not from the quorum.** With more than f slow members every quorum waits for one
+of them, so against the quorum none is late. A vote's delay after the proposal, less the round trip, depends on that
+member alone, and so does a COMMIT's after finality.
 
 **Members tell each other.** A bank's operator can ask only its own nodes, and only the owner can tell a slow disk from a
 slow CPU. So each member sends its vitals to the others once a second, and to any node whose page is open. They carry
@@ -25,7 +25,7 @@ numbers and no text. Putting them in heartbeats would have repeated them many ti
 
 ## Wrong guesses
 
-- The first version took each stage's median over the members. In the very case above it showed 52 ms of a 680 ms wait:
+- The first version took each stage's median over the members. In the very case above it showed 51 ms of a 680 ms wait:
   the slow half loses its time in `vote`, `lock` and `commit`, the quick half in the three stages between, and every
   lower median was the small one. It now averages the middle third of the members, ranked by their sums.
 - A median of one report is that report, and a starting cluster called five of seven members late. Lateness now waits
