@@ -22,6 +22,9 @@ final class Failover {
     /// After an outage the writer needs up to a second to send its batches again.
     private static final long STALL_NANOS = 1_500_000_000;
 
+    /// A longer silence was a failure, and says nothing of how the other gateway runs.
+    private static final long LATEST_NANOS = 2_000_000_000L;
+
     private static final class Probe {
         final long serial;
         final Set<Peer.Node> receipts = new HashSet<>();
@@ -36,9 +39,16 @@ final class Failover {
     }
 
     private final Backoff patience = new Backoff(Duration.ofMillis(100), Duration.ofMillis(1600));
-    private final Lateness lateness = new Lateness();
+
+    /// A host that is short of CPU pauses for longer than a healthy one. Its writer is still replaced within a second.
+    private final Allowance lateness = new Allowance(Duration.ofMillis(600));
+
+    /// It does not pay to take over sooner than a takeover takes, which on a crawling ledger is seconds.
+    private final Allowance cost = new Allowance(Duration.ofSeconds(4));
+
     private long patienceNanos = patience.failed();
     private boolean isCalm = true;
+    private boolean isTakingOver;
     private long takeoverNanos;
     private @Nullable Probe unanswered;
     private @Nullable Probe lastStraw;
@@ -64,7 +74,7 @@ final class Failover {
     /// @param stalled the writer cannot get its batches certified, though this gateway sees the ledger go on
     void replied(long serial, boolean stalled, long nowNanos) {
         if (unanswered != null && serial >= unanswered.serial) {
-            lateness.heardAfter(nowNanos - unanswered.sentNanos, nowNanos);
+            wasLate(nowNanos - unanswered.sentNanos, nowNanos);
             unanswered = null;
         }
         knowsOfNoWriter = false;
@@ -90,24 +100,35 @@ final class Failover {
             patience.reset();
             patienceNanos = patience.failed();
         }
-        if (isStalled && nowNanos - stalledNanos > STALL_NANOS + patienceNanos) return true;
+        if (isStalled && nowNanos - stalledNanos > STALL_NANOS + patienceNanos + cost.nanos(nowNanos)) return true;
         if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         if (knowsOfNoWriter && isCalm) return true;
-        long allowedNanos = Math.max(patienceNanos, lateness.allowanceNanos(nowNanos));
+        long allowedNanos = Math.max(patienceNanos, Math.max(lateness.nanos(nowNanos), cost.nanos(nowNanos)));
         return nowNanos - unanswered.sentNanos >= Math.max(allowedNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
     }
 
     /// The other gateway has called this one as its writer. If it was deposed a moment ago, it was only late.
     void calledAsWriter(long nowNanos) {
-        if (lastStraw != null) lateness.heardAfter(nowNanos - lastStraw.sentNanos, nowNanos);
+        if (lastStraw != null) wasLate(nowNanos - lastStraw.sentNanos, nowNanos);
         lastStraw = null;
     }
 
+    /// This gateway's opening has been applied, or another's in its place.
+    void settled(long nowNanos) {
+        if (isTakingOver) cost.saw(nowNanos - takeoverNanos, nowNanos);
+        isTakingOver = false;
+    }
+
     void tookOver(long nowNanos) {
+        isTakingOver = true;
         lastStraw = unanswered;
         forget();
         isCalm = false;
         takeoverNanos = nowNanos;
         patienceNanos = patience.failed();
+    }
+
+    private void wasLate(long silenceNanos, long nowNanos) {
+        if (silenceNanos <= LATEST_NANOS) lateness.saw(silenceNanos, nowNanos);
     }
 }

@@ -85,6 +85,7 @@ final class Spare {
 
     /// The tenure's state has changed, or more of the chain is known.
     void review() {
+        if (!tenure.isOpening()) failover.settled(loop.nanoTime());
         Hash last = tenure.chain().lastOpening();
         // While this gateway's own opening is under way, the last writer's answers may still come.
         if (tenure.seeksWriter() ? last != null && !last.equals(opening) : !tenure.isOpening()) turnTo(last);

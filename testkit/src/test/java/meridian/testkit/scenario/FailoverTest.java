@@ -240,6 +240,20 @@ class FailoverTest {
     }
 
     @Test
+    void aLedgerThatCrawlsForBothMakesTakeoversRarer() {
+        var callers = new ImpatientCallers(consortium, consortium.newDice()).start(bank, 5);
+        for (int round = 0; round < 8; round++) {
+            var slow = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+            consortium.runFor(ofMillis(3500));
+            slow.end();
+        }
+        callers.stop();
+
+        int takeovers = writer.takeovers() - 1 + spare.takeovers();
+        assertTrue(takeovers <= 5, takeovers + " takeovers");
+    }
+
+    @Test
     void withoutFaultsEveryTransferOfImpatientCallersIsCalledNewExactlyOnce() {
         var callers = new ImpatientCallers(consortium, consortium.newDice()).start(bank, 100);
         consortium.runFor(ofSeconds(3));
