@@ -156,6 +156,13 @@ inline stopIfAnyBlockIsDead() {
   WHEN(KEPT(PARENT_NOTARIZED) && spare != BIT(blocks) - 1, floor = NONE)
 }
 
+/* A lock that no notarization reaches would leave the next view nothing to start from. */
+inline checkSomeStartExists() {
+  count = 0;
+  for (i : 0 .. blocks - 1) { count = count + (HAS(notarized, i) && RANK(i) >= floor) }
+  assert(floor == NONE || count > 0)
+}
+
 /* The liars claim the base as their lock, and pick the honest NULLIFYs with the lowest locks. */
 inline openNextView() {
   floor = NONE;
@@ -164,6 +171,7 @@ inline openNextView() {
     for (i : 0 .. HONEST - 1) { count = count + (nullifiedWith[i] <= nullifiedWith[j]) }
     WHEN(count >= NEEDED && nullifiedWith[j] < floor, floor = nullifiedWith[j])
   }
+  checkSomeStartExists();
   stopIfAnyBlockIsDead();
   view++;
   forgetVotes();
