@@ -220,6 +220,13 @@ public final class Consensus {
         return backed == null ? committee.leaderSeat(view) : backed.proposer();
     }
 
+    /// The block that [#leader] goes by, if it is here.
+    public @Nullable BlockHeader backed() {
+        ChainEnd backed = guard.chain();
+        if (agreed != null && (backed == null || agreed.height() >= backed.height())) return agreed;
+        return backed == null ? null : tree.header(backed.block());
+    }
+
     /// The leader's highest block in the view, which may be of an earlier turn.
     public @Nullable Link newest() {
         Proposals own = proposals.get(leader());

@@ -16,6 +16,7 @@ import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Link;
 import meridian.replica.consensus.Path;
 import meridian.replica.flow.InFlight;
+import org.jspecify.annotations.Nullable;
 import meridian.replica.liveness.Doubts;
 import meridian.replica.liveness.Obligations;
 import meridian.replica.liveness.SlowLeader;
@@ -40,6 +41,10 @@ final class LeaderWatch {
     private long view;
     private long viewNanos;
     private boolean awaitsSilence;
+    private long checkedHeight;
+
+    /// When the turn last passed to the wrong member. That doubt outlasts further hand-overs.
+    private @Nullable Long usurpedNanos;
 
     /// Why this node left the view. Doubts that come later are mostly the effect of that.
     private Doubt cause = Doubt.NONE;
@@ -63,6 +68,8 @@ final class LeaderWatch {
         cause = Doubt.NONE;
         view = consensus.view();
         viewNanos = nowNanos;
+        checkedHeight = 0;
+        usurpedNanos = null;
         doubts = new Doubts(node.timing(), seat.committee().faults());
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
@@ -98,17 +105,32 @@ final class LeaderWatch {
 
     /// Follows the turn to the next leader, if it has passed.
     void advance() {
+        checkHandovers();
         if (consensus.leader() == turn.leader()) return;
         if (consensus.leader() == seat.index()) heartbeats.inheritWindow(turn.leader());
         turn = newTurn(node.timing().nanos(Span.IDLE_INTERVAL));
+    }
+
+    /// Each turn starts the clocks afresh, so no hand-over may go unchecked. They are judged as the chain passes them,
+    /// since their senders decide when they arrive.
+    private void checkHandovers() {
+        BlockHeader backed = consensus.backed();
+        for (BlockHeader block = backed; block != null && block.view() == view && block.height() > checkedHeight; ) {
+            Descent descent = block.descent();
+            if (descent.endsTurn()
+                    && descent.proposer() != seat.index()
+                    && !tree.isFarBehind()
+                    && !heartbeats.acceptsSuccessor(descent.proposer(), descent.successor())) usurpedNanos = seat.now();
+            Link parent = descent.beginsView() ? null : tree.get(block.parent());
+            block = parent == null ? null : parent.header();
+        }
+        if (backed != null) checkedHeight = Math.max(checkedHeight, backed.height());
     }
 
     void proposed(Link link) {
         advance();
         Descent descent = link.header().descent();
         if (descent.proposer() != turn.leader() || isLeader()) return;
-        if (descent.endsTurn() && !heartbeats.acceptsSuccessor(turn.leader(), descent.successor()))
-            raise(Doubt.OUT_OF_TURN);
         if (link.header().batches().isEmpty()) return;
         node.silence().busy(turn.leader(), link.proposedNanos());
         awaitSilence();
@@ -221,6 +243,7 @@ final class LeaderWatch {
     private Doubt findDoubt(long nowNanos) {
         int leader = turn.leader();
         if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW)) return Doubt.EXPIRED;
+        if (usurpedNanos != null && nowNanos - usurpedNanos < node.timing().nanos(Span.TURN)) return Doubt.OUT_OF_TURN;
         if (isLeader()) return heartbeats.canLead() ? stalled(nowNanos) : Doubt.RESIGNED;
         // If more leaders in a row have failed than can be faulty, this pause keeps the views from spinning.
         if (node.timeouts().failedViews() > seat.committee().faults()
