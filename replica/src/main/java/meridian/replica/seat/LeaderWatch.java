@@ -16,12 +16,12 @@ import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Link;
 import meridian.replica.consensus.Path;
 import meridian.replica.flow.InFlight;
-import org.jspecify.annotations.Nullable;
 import meridian.replica.liveness.Doubts;
 import meridian.replica.liveness.Obligations;
 import meridian.replica.liveness.SlowLeader;
 import meridian.replica.pool.Heads;
 import meridian.replica.timing.Span;
+import org.jspecify.annotations.Nullable;
 
 /// Shows the liveness policies what happens to the leader, and carries out what they decide: it relays batches, raises
 /// doubts, and has the view ended.

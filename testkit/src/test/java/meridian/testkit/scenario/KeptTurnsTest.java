@@ -83,7 +83,8 @@ class KeptTurnsTest {
         public void outgoing(Peer to, Message message, Hands hands) {
             switch (message) {
                 case Voted(var vote) -> keys.put(vote.seat(), new Key(hands, vote));
-                case Proposal proposal when lastHonest == null -> {
+                case Proposal proposal
+                when lastHonest == null -> {
                     lastHonest = proposal.header();
                     Plots.tellMembers(proposal, hands);
                 }
