@@ -115,12 +115,13 @@ public final class Membership implements Part {
 
     /// Whether the next block would enact it, as far as this node has executed. Any thread may ask.
     public boolean wouldAccept(Bytes act) {
-        return refusalOf(act, 0).isEmpty();
+        Current now = current;
+        return now != null && act.size() <= Limits.ACT_BYTES && now.state().wouldEnact(act, now.next());
     }
 
     /// Offers an act to the members once, or says why it would be refused. Any thread may call it.
     public Optional<String> submit(Bytes act) {
-        Optional<String> refusal = refusalOf(act, loop.wallMillis());
+        Optional<String> refusal = refusalOf(act);
         if (refusal.isEmpty()) offer(act, requireNonNull(current).roster());
         return refusal;
     }
@@ -136,12 +137,12 @@ public final class Membership implements Part {
     }
 
     /// A proposal's expiry is set by a clock, so a node that is behind judges it at a later time than its own block's.
-    private Optional<String> refusalOf(Bytes act, long notBeforeMillis) {
+    private Optional<String> refusalOf(Bytes act) {
         Current now = current;
         if (now == null) return Optional.of("this node is still loading its state");
         if (act.size() > Limits.ACT_BYTES) return Optional.of("the act is too large for a block");
         Moment next = now.next();
-        return now.state().refusalOf(act, new Moment(next.height(), Math.max(next.timeMillis(), notBeforeMillis)));
+        return now.state().refusalOf(act, new Moment(next.height(), Math.max(next.timeMillis(), loop.wallMillis())));
     }
 
     private void enter(Committee committee, long height) {

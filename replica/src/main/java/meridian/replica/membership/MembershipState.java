@@ -68,6 +68,13 @@ public final class MembershipState implements Writable {
         }
     }
 
+    /// Whether a block at that moment would enact the act. It does all that execution will, and so has the JVM link
+    /// that code beforehand: a process seldom sees two acts, and every bank waits while one ends an epoch.
+    boolean wouldEnact(Bytes act, Moment now) {
+        MembershipState after = afterOrUnchanged(act, draft(now, 1, 0));
+        return !after.roster.equals(roster) || !after.hash.equals(hash);
+    }
+
     LostSeats lostSeats(Moment now) {
         return new LostSeats(enactments(), roster.parameters(), now);
     }
@@ -118,11 +125,14 @@ public final class MembershipState implements Writable {
     }
 
     private MembershipState afterOrUnchanged(Bytes act, BlockHeader block) {
+        int proposer = block.version() == 1
+                ? roster.committee().leaderSeat(block.view())
+                : block.descent().proposer();
+        return afterOrUnchanged(act, draft(new Moment(block.height(), block.timeMillis()), block.view(), proposer));
+    }
+
+    private MembershipState afterOrUnchanged(Bytes act, Draft draft) {
         try {
-            int proposer = block.version() == 1
-                    ? roster.committee().leaderSeat(block.view())
-                    : block.descent().proposer();
-            Draft draft = draft(new Moment(block.height(), block.timeMillis()), block.view(), proposer);
             return draft.enact(judged(draft, act));
         } catch (MalformedException _) {
             return this;
