@@ -108,6 +108,7 @@ public final class Monitor {
                 loop.wallMillis(),
                 TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - lastCertificateNanos),
                 follower,
+                replica.follower().epochs().current(),
                 replica.catchup().status(),
                 replica.orderingReport(),
                 replica.membership().current(),
@@ -163,7 +164,7 @@ public final class Monitor {
                 || !seen.absentMembers().isEmpty()) {
             vitals.want();
             var _ = survey(roster.nodes().stream()
-                    .filter(node -> roster.isSeated(node.name()))
+                    .filter(node -> seen.committee().seatOf(node.name()) != Committee.NO_SEAT)
                     .toList());
         }
         OrderingReport.TermReport term = seen.ordering().term();

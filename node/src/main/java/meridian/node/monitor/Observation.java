@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -13,6 +14,7 @@ import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.follower.FollowerStatus;
 import meridian.replica.liveness.PeerHealth;
 import meridian.replica.membership.Membership;
+import meridian.replica.membership.Move;
 import meridian.replica.membership.SeatReport;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// What each part of a node reported at about one moment.
 ///
 /// @param certificateAgeMillis since this node last reached a new certified height, by its own monotonic clock
+/// @param certifiedCommittee the newest that a handover names
 /// @param membership missing while the node loads its state
 /// @param unreachable the transport's reason for each node that it cannot reach
 /// @param silent the nodes that have left a question unanswered
@@ -32,6 +35,7 @@ public record Observation(
         long wallMillis,
         long certificateAgeMillis,
         FollowerStatus follower,
+        Committee certifiedCommittee,
         CatchupStatus catchup,
         OrderingReport ordering,
         Membership.@Nullable Current membership,
@@ -49,10 +53,35 @@ public record Observation(
         return follower.roster();
     }
 
+    /// The committee whose quorum is needed next. A swap that is executed still needs the old one to certify it.
+    public Committee committee() {
+        Committee executed = roster().committee();
+        return executed.epoch() > certifiedCommittee.epoch() ? certifiedCommittee : executed;
+    }
+
+    /// A swap that has begun and has no handover yet.
+    @Nullable
+    Move swapUnderWay() {
+        Committee next = roster().committee();
+        if (next.epoch() < certifiedCommittee.epoch()) return null;
+        if (next.epoch() == certifiedCommittee.epoch()) return ordering.interruptedSwap();
+        String leaving = seatedOnlyIn(certifiedCommittee, next);
+        String joining = seatedOnlyIn(next, certifiedCommittee);
+        return leaving == null || joining == null ? null : new Move(leaving, joining);
+    }
+
+    private static @Nullable String seatedOnlyIn(Committee one, Committee other) {
+        return one.members().stream()
+                .map(Member::name)
+                .filter(member -> other.seatOf(member) == Committee.NO_SEAT)
+                .findFirst()
+                .orElse(null);
+    }
+
     /// The members that this node does not hear from. If it votes, that includes those that are up and do not vote.
     /// One whose disk hangs can sign nothing, so it counts too.
     public List<Member> absentMembers() {
-        return roster().committee().members().stream()
+        return committee().members().stream()
                 .filter(member -> !member.name().equals(name) && isAbsent(member.name()))
                 .toList();
     }

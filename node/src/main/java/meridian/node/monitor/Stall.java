@@ -10,6 +10,7 @@ import meridian.protocol.roster.Node;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.FollowerStatus;
+import meridian.replica.membership.Move;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,9 @@ public record Stall(String reason, String detail, List<String> call) {
     }
 
     private static Stall ofTheCommittee(Observation seen) {
-        Committee committee = seen.roster().committee();
+        Committee committee = seen.committee();
         List<Member> absent = seen.absentMembers();
-        int others = committee.size() - (seen.roster().isSeated(seen.name()) ? 1 : 0);
+        int others = committee.size() - (committee.seatOf(seen.name()) == Committee.NO_SEAT ? 0 : 1);
         Predicate<Member> unheard = member ->
                 seen.unreachable().containsKey(member.name()) || seen.silent().contains(member.name());
         if (others > 0 && absent.stream().filter(unheard).count() == others) {
@@ -72,12 +73,32 @@ public record Stall(String reason, String detail, List<String> call) {
             String advice = absent.stream().filter(explained.negate()).count() > committee.faults()
                     ? "; if those that are not voting are fenced, only the restart ceremony ('meridian restart') helps"
                     : "";
-            return new Stall("no_quorum", count + explain(absent, seen) + advice, banksOf(absent));
+            return new Stall("no_quorum", count + explain(absent, seen) + whoEndsTheSwap(absent, seen) + advice, banksOf(absent));
         }
         if (seen.catchup().targetHeight() > seen.follower().certifiedHeight()) return catchingUp(seen);
         if (seen.ordering().fenced())
             return own("fenced", seen.name() + " lost its voting record and needs a quorum without it", seen);
         return withQuorum(seen, absent);
+    }
+
+    /// Inside a swap it takes a quorum of each committee.
+    private static String whoEndsTheSwap(List<Member> absent, Observation seen) {
+        Move swap = seen.swapUnderWay();
+        if (swap == null) return "";
+        List<String> staying = absent.stream()
+                .map(Member::name)
+                .filter(name -> !name.equals(swap.leaving()))
+                .toList();
+        int lacking = staying.size() + 1 - seen.committee().faults();
+        return "; %s is taking the seat of %s, so %d of %s must return, or %s if %s and %s are both up"
+                .formatted(
+                        swap.joining(),
+                        swap.leaving(),
+                        lacking,
+                        String.join(", ", staying),
+                        lacking == 1 ? "none" : lacking - 1,
+                        swap.leaving(),
+                        swap.joining());
     }
 
     /// A member answers only on a connection of its own, so a node at the wrong address can call and hears nothing.

@@ -1,4 +1,4 @@
 package meridian.replica.membership;
 
 /// A seat that could pass from a member to a standby.
-record Move(String leaving, String joining) {}
+public record Move(String leaving, String joining) {}

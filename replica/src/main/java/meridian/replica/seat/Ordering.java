@@ -335,6 +335,7 @@ public final class Ordering implements Part {
                 guard != null && fence.isFenced(),
                 fence.wantsKeyOrdered(),
                 service == null ? null : service.report(),
-                Map.copyOf(node.viewChanges()));
+                Map.copyOf(node.viewChanges()),
+                standing == null ? null : Succession.swapAbove(standing, fence.journaledBlocks()));
     }
 }

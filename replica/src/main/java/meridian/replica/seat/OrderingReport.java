@@ -7,6 +7,7 @@ import meridian.protocol.message.Doubt;
 import meridian.protocol.message.MonitorMessage.Lateness;
 import meridian.protocol.stage.StageTotals;
 import meridian.replica.liveness.PeerHealth;
+import meridian.replica.membership.Move;
 import org.jspecify.annotations.Nullable;
 
 /// What ordering has lately observed.
@@ -17,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 /// @param wantsKeyOrdered whether the fresh key of a fenced node should now be put on the ledger
 /// @param term absent unless the node is voting
 /// @param viewChanges how many views have ended while it voted, by the doubt that most members gave
+/// @param interruptedSwap one that this node had voted for when it stopped, and has not executed since
 public record OrderingReport(
         @Nullable PublicKey votingKey,
         boolean checked,
         boolean fenced,
         boolean wantsKeyOrdered,
         @Nullable TermReport term,
-        Map<Doubt, Long> viewChanges) {
-    static final OrderingReport STARTING = new OrderingReport(null, false, false, false, null, Map.of());
+        Map<Doubt, Long> viewChanges,
+        @Nullable Move interruptedSwap) {
+    static final OrderingReport STARTING = new OrderingReport(null, false, false, false, null, Map.of(), null);
 
     /// The epoch in which this node votes.
     ///

@@ -1,10 +1,15 @@
 package meridian.replica.seat;
 
 import java.util.List;
+import java.util.stream.Stream;
+import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.membership.Move;
 import meridian.replica.signing.DecidedBlocks;
 import org.jspecify.annotations.Nullable;
 
@@ -62,5 +67,26 @@ final class Succession {
         if (handover == null || handover.statement().height() <= standing.height()) return List.of();
         List<Block> left = DecidedBlocks.leadingTo(handover.statement().block(), standing.height(), journaled);
         return !left.isEmpty() && left.getFirst().height() == standing.height() + 1 ? left : List.of();
+    }
+
+    /// The first swap in these blocks that the state has yet to reach. It may be final, so it tells who must return.
+    static @Nullable Move swapAbove(Standing standing, List<Block> blocks) {
+        return blocks.stream()
+                .filter(block -> block.height() > standing.height()
+                        && block.header().epoch() == standing.roster().committee().epoch())
+                .flatMap(block -> block.header().acts().stream())
+                .flatMap(Succession::swapIn)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static Stream<Move> swapIn(Bytes act) {
+        try {
+            return Act.fromBytes(act) instanceof Act.Swap swap
+                    ? Stream.of(new Move(swap.leaving(), swap.joining()))
+                    : Stream.empty();
+        } catch (MalformedException _) {
+            return Stream.empty();
+        }
     }
 }
