@@ -10,6 +10,8 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.request
+import uuid
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -169,6 +171,19 @@ def watch_audits(cluster, seconds):
           f"most {max(worst_by_round)}, in every tenth round {worst_by_round[::10]}, last {worst_by_round[-1]};",
           f"{unanswered} unanswered; {cores:.2f} cores each, at most {max(map(cluster.peak_mb, watchers))} MB", flush=True)
     return unanswered > 0 or max(worst_by_round) > AUDIT_LAG_LIMIT_MS
+
+
+def certifies(cluster):
+    """Whether a new transfer gets a certified outcome. It overdraws, so the benchmark's balances stay as they are."""
+    gateway = cluster.gateways[-1]
+    transfer = {"id": str(uuid.uuid4()), "from": gateway["bank"] + "-1", "to": "B01-1", "amount": "9000000000.00"}
+    request = urllib.request.Request(gateway["url"] + "/v1/transfers?timeout_ms=1000", json.dumps(transfer).encode(),
+                                     {"Authorization": "Bearer " + gateway["token"]})
+    try:
+        with urllib.request.urlopen(request, timeout=2) as reply:
+            return json.load(reply)["status"] == "declined"
+    except OSError:
+        return False
 
 
 def wait_for(condition, patience_s=PATIENCE_S):

@@ -73,7 +73,10 @@ public record Stall(String reason, String detail, List<String> call) {
             String advice = absent.stream().filter(explained.negate()).count() > committee.faults()
                     ? "; if those that are not voting are fenced, only the restart ceremony ('meridian restart') helps"
                     : "";
-            return new Stall("no_quorum", count + explain(absent, seen) + whoEndsTheSwap(absent, seen) + advice, banksOf(absent));
+            return new Stall(
+                    "no_quorum",
+                    count + explain(absent, seen) + whoEndsTheSwap(absent, seen) + advice,
+                    banksOf(absent));
         }
         if (seen.catchup().targetHeight() > seen.follower().certifiedHeight()) return catchingUp(seen);
         if (seen.ordering().fenced())

@@ -73,7 +73,8 @@ final class Succession {
     static @Nullable Move swapAbove(Standing standing, List<Block> blocks) {
         return blocks.stream()
                 .filter(block -> block.height() > standing.height()
-                        && block.header().epoch() == standing.roster().committee().epoch())
+                        && block.header().epoch()
+                                == standing.roster().committee().epoch())
                 .flatMap(block -> block.header().acts().stream())
                 .flatMap(Succession::swapIn)
                 .findFirst()

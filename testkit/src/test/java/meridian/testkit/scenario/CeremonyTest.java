@@ -59,6 +59,23 @@ class CeremonyTest {
     }
 
     @Test
+    void aSwapWhoseHandoverOnlyTheSigningRecordsHeldIsKept() {
+        consortium.runFor(ofSeconds(1));
+        consortium.nodes().forEach(node -> node.holdUp("storage", ofSeconds(5)));
+        consortium.awaitCertificate(alice.pay(bob, 60));
+        var resting = new Change.RestNode(lost.getFirst().name(), true);
+        Plots.enact(
+                consortium, consortium.leader(), resting, consortium.roster().banks());
+        consortium.await("the swap is final", () -> consortium.committee().epoch() > 1);
+        consortium.runFor(ofMillis(100));
+
+        restartAfterAPowerLoss();
+
+        assertEquals(3, consortium.committee().epoch());
+        assertEquals(60, bob.certifiedBalance());
+    }
+
+    @Test
     void aMemberThatAnUncertifiedActHasRestedGetsNoSeat() {
         consortium.runFor(ofSeconds(1));
         consortium
