@@ -36,7 +36,10 @@ Four members, two gateways for each bank, and 800 or 1,200 transfers a second, o
 | `gateway takeover` failed | It gave a gateway that had just started 5 s to answer a first question | It has 30 s |
 | 91 writes were `pending` 5 s into an outage | With all members down, a spare cannot reach its writer, and cannot tell a new id from one paid half a second ago | The check was narrowed for that case alone. To refuse would break the second rule, so the brief's "refused" is not met there |
 | Twice, `replayed: false` came after the caller had the outcome | The gateway that signed a batch keeps the one first answer, and the other had meanwhile replayed the outcome | Still one such answer. The manual had promised more than two gateways can know, and the old check now holds only where there is one |
-| 66 takeovers in 40 s over ten banks, with no fault | Seven members and four gateway processes short of CPU: a slow writer looks silent | Open. No answer was wrong |
+| 66 takeovers in 40 s over ten banks, with no fault | Seven members and four gateway processes short of CPU: a slow writer looks silent | No answer was wrong. A spare has since learned to wait longer for a late writer, which these runs do not have |
+| **22 to 28 s without service after a blackout**, and a first wait of 12 s | Seed 2, with seven members and 16 processes on the six cores. Members replayed 898 blocks for 11 to 17 s, and then changed views for 8 s. During the first wait the callers stalled for 3.8 s | **Open** |
+
+After these changes, on d8978ff, seed 1 went through all twelve episodes with four members and broke no promise, over 368,858 transfers and cancels. The load average was 80 to 150, and the longest wait with a quorum 6.3 s. Seed 2 was not run again.
 
 ## A starved tester
 
