@@ -54,7 +54,7 @@ final class OutageRun {
         consortium.after(Duration.ofSeconds(2), traffic::stop);
         SimNode leaver = dice.pick(consortium.members());
         if (dice.chance(0.25)) interruptConviction(leaver);
-        else interruptHandover(leaver);
+        else interruptSwap(leaver);
         traffic.stop();
         consortium.nodes().stream().filter(this::isHonest).forEach(Host::start);
         consortium.within(Recovery.PROMISED).awaitAnswers(traffic.pending());
@@ -83,9 +83,7 @@ final class OutageRun {
         serveEveryBank();
     }
 
-    /// A quorum of the new committee must do if one of them has stored the handover. Otherwise it takes a quorum of
-    /// each committee, and no more than that is started.
-    private void interruptHandover(SimNode leaver) {
+    private void interruptSwap(SimNode leaver) {
         Committee old = consortium.committee();
         if (dice.nextBoolean()) leaver.pause();
         else leaver.cutPower();
@@ -98,6 +96,24 @@ final class OutageRun {
                 .dividedBy(100));
         consortium.runFor(dice.millis(1, 20));
         failEverywhere();
+        if (old.faults() > 1 && dice.chance(0.2)) returnWithOneLate(leaver);
+        else returnWithTheFewest(old);
+    }
+
+    /// The late one is the newcomer, if there is one by now.
+    private void returnWithOneLate(SimNode leaver) {
+        var members = new ArrayList<>(consortium.members());
+        members.remove(leaver);
+        SimNode late = members.getLast();
+        consortium.nodes().stream().filter(node -> !node.equals(late)).forEach(Host::start);
+        serveEveryBank();
+        consortium.runFor(Duration.ofMillis(4 * SILENCE_MILLIS));
+        Promise.PROGRESS.require(consortium.roster().isSeated(late.name()), () -> late + " had no time to start");
+    }
+
+    /// A quorum of the new committee must do if one of them has stored the handover. Otherwise it takes a quorum of
+    /// each committee, and no more than that is started.
+    private void returnWithTheFewest(Committee old) {
         Committee known = consortium.committee();
         startQuorumOf(known);
         consortium.runFor(Duration.ofMillis(100));
@@ -128,7 +144,7 @@ final class OutageRun {
     private void failEverywhere() {
         consortium.note("every process fails");
         consortium.hosts().forEach(dice.chance(0.7) ? Host::cutPower : Host::kill);
-        consortium.runFor(dice.millis(1000, 20_000));
+        consortium.runFor(dice.millis(2500, 20_000));
         consortium.banks().forEach(bank -> bank.gateway().start());
     }
 
