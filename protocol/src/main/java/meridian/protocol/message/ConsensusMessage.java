@@ -167,7 +167,7 @@ public sealed interface ConsensusMessage extends Message {
     ///
     /// @param doubt why the sender wants `view` ended
     /// @param skips a bit for each seat that the sender would give no turn, its own included
-    /// @param windowBytes how much the sender keeps in flight when it leads
+    /// @param windowBytes how much the sender keeps in flight when it leads, or zero if it cannot lead in this view
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
     record Heartbeat(

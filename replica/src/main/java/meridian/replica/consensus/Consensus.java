@@ -227,11 +227,16 @@ public final class Consensus {
         return backed == null ? null : tree.header(backed.block());
     }
 
-    /// The leader's highest block in the view, which may be of an earlier turn.
+    /// The leader's highest block in the view, or the block that handed it the turn if it has none above that.
     public @Nullable Link newest() {
         Proposals own = proposals.get(leader());
-        Hash newest = own == null ? null : own.newest();
-        return newest == null ? null : tree.get(newest);
+        Hash highest = own == null ? null : own.newest();
+        Link proposed = highest == null ? null : tree.get(highest);
+        BlockHeader end = backed();
+        Link backed = end == null ? null : tree.get(end.hash());
+        boolean isHigher =
+                backed != null && backed.signature != null && (proposed == null || backed.height() > proposed.height());
+        return isHigher ? backed : proposed;
     }
 
     /// The highest height that is known to be final, whether or not this node has the block.

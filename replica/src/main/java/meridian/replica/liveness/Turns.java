@@ -47,12 +47,12 @@ public final class Turns {
         }
     }
 
-    /// If all should be skipped, as just after a general start, the first that is there will do.
-    public int successor(int leader, long view, IntPredicate isThere, long nowNanos) {
+    /// If all should be skipped, as just after a general start, the first that can lead at all will do.
+    public int successor(int leader, long view, IntPredicate canLead, long nowNanos) {
         List<Integer> line = inLineAfter(leader, view);
         return Stream.concat(
                         line.stream().filter(seat -> skippers(seat, Span.DOUBT, nowNanos) < committee.quorum()),
-                        line.stream().filter(isThere::test))
+                        line.stream().filter(canLead::test))
                 .findFirst()
                 .orElse(line.isEmpty() ? leader : line.getFirst());
     }

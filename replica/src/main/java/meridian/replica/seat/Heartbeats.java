@@ -3,6 +3,7 @@ package meridian.replica.seat;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.Doubt;
@@ -71,7 +72,7 @@ final class Heartbeats {
                             consensus.view(),
                             doubt,
                             skips,
-                            pace.windowBytes(),
+                            canLead() ? pace.windowBytes() : 0,
                             tree.certifiedHeight(),
                             nowNanos,
                             node.health().echoNanos(seat.peer(member), nowNanos),
@@ -112,7 +113,12 @@ final class Heartbeats {
     }
 
     int successor() {
-        return turns.successor(seat.index(), consensus.view(), member -> !isGone(member), seat.now());
+        return turns.successor(seat.index(), consensus.view(), this::couldLead, seat.now());
+    }
+
+    private boolean couldLead(int member) {
+        Heartbeat last = node.health().heartbeat(seat.peer(member), seat.now());
+        return last != null && last.windowBytes() > 0 && !isGone(member);
     }
 
     boolean acceptsSuccessor(int leader, int successor) {
@@ -121,11 +127,16 @@ final class Heartbeats {
 
     void inheritWindow(int lastLeader) {
         Heartbeat last = node.health().heartbeat(seat.peer(lastLeader), seat.now());
-        if (last != null) pace.inherit(last.windowBytes());
+        if (last != null && last.windowBytes() > 0) pace.inherit(last.windowBytes());
     }
 
+    /// Not if its key's chain has fallen below what is executed, since it cannot back a block that hands it the
+    /// turn.
     boolean canLead() {
-        return guard.mayLead() && !tree.isFarBehind();
+        ChainEnd backed = guard.chain();
+        return guard.mayLead()
+                && !tree.isFarBehind()
+                && (backed == null || backed.height() >= tree.root().height());
     }
 
     /// One that has sent no heartbeat yet is still loading its state, and not merely cold.

@@ -205,6 +205,37 @@ class SigningGuardTest {
     }
 
     @Test
+    void rule8ItCommitsNothingInANewEpochUntilTheBlockLogHasTheHandover() {
+        var handover =
+                new Certificate<>(new Commit(0, 0, 0, BEFORE, Hash.ZERO, Hash.ZERO, Hash.ZERO, committee), List.of());
+        guard.holdHandover(handover);
+        guard.decide(first, () -> {});
+        platform.runTasks();
+        guard = restart();
+        assertEquals(handover, guard.handover());
+        assertNull(guard.commit(result(first, null)));
+        guard.logged(0);
+        assertNotNull(guard.commit(result(first, null)));
+    }
+
+    @Test
+    void rule9ItProposesAheadOnceOnADurableEndAndNotAfterARestart() {
+        Committee next = committee.renewed(0, 2);
+        Commit end = result(first, next);
+        BlockHeader ahead = child(ChainEnd.ofEpoch(next, first.hash()), 1).header();
+        guard.decide(first, () -> {});
+        assertNull(guard.proposeAhead(end, ahead));
+        platform.runTasks();
+        assertNotNull(guard.proposeAhead(end, ahead));
+        assertNull(guard.proposeAhead(end, ahead.with(2, List.of(), List.of())));
+
+        guard = restart();
+        assertNull(guard.proposeAhead(end, ahead));
+        assertTrue(guard.enter(next, 0, first.hash()));
+        assertFalse(guard.lead(() -> {}));
+    }
+
+    @Test
     void noVoteLeavesBeforeItsRecordAndOneBeyondTheRecordShowsAnOldDisk() {
         var signed = new ArrayList<Signed<Vote>>();
         SigningGuard old = restart();

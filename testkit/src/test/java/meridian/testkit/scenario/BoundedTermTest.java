@@ -24,6 +24,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Traffic;
 import org.junit.jupiter.api.Test;
 
 /// Whatever a leader does, a clock ends its turn, and a member that should not lead gets none.
@@ -61,6 +62,18 @@ class BoundedTermTest {
 
         assertEquals(allBut(1, 3, 4, 5), proposers);
         assertEquals(1, consortium.view());
+    }
+
+    @Test
+    void aSuccessorThatProposesNothingIsLeftAsSoonAsACensor() {
+        Traffic traffic = consortium.startTraffic(100);
+        consortium.network().drop(sent -> sent.isFrom(members.get(2)) && sent.carries(Proposal.class));
+        Duration from = consortium.now();
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(2, consortium.view());
+        Duration longest = traffic.waitAt(1, consortium.bank(0), from, from.plusSeconds(2));
+        assertTrue(longest.compareTo(ofMillis(250)) < 0, longest::toString);
     }
 
     @Test
