@@ -18,6 +18,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
@@ -42,6 +43,10 @@ public final class Checker implements Wiretap {
     private final Set<String> distrusted = new HashSet<>();
     private final Map<String, BiConsumer<Member, Signed<?>>> releaseChecks = new HashMap<>();
     private final Map<String, Long> committedHeights = new HashMap<>();
+
+    /// An epoch is known here once an honest member has signed for its start, and a liar may propose in it before that.
+    private final List<Signed<?>> proposedAhead = new ArrayList<>();
+
     private boolean tooManyLiars;
     private long certifiedHeight;
 
@@ -127,6 +132,8 @@ public final class Checker implements Wiretap {
     @Override
     public void sent(String machine, Message message) {
         sightings.note(message);
+        if (message instanceof Proposal proposal && proposal.header().epoch() == epochs.lastKey() + 1)
+            proposedAhead.add(proposal.signed());
         List<Signed<?>> fresh = new ArrayList<>(0);
         for (Signed<?> signed : message.statements()) {
             if (isNewAndValid(signed)) fresh.add(signed);
@@ -201,7 +208,11 @@ public final class Checker implements Wiretap {
     }
 
     private void begin(Committee committee) {
-        epochs.computeIfAbsent(committee.epoch(), _ -> new Epoch(committee, sightings));
+        if (!epochs.containsKey(committee.epoch())) {
+            epochs.put(committee.epoch(), new Epoch(committee, sightings));
+            proposedAhead.stream().filter(this::isNewAndValid).forEach(this::count);
+            proposedAhead.clear();
+        }
         countLiars();
     }
 
