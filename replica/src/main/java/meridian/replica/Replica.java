@@ -189,6 +189,11 @@ public final class Replica implements Part {
 
     private final class BeneathOrdering implements Execution {
         @Override
+        public void proposed(List<Block> chain) {
+            follower.proposed(chain);
+        }
+
+        @Override
         public void finalized(Block block) {
             follower.finalized(block);
         }

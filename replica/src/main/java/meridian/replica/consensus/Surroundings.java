@@ -1,5 +1,6 @@
 package meridian.replica.consensus;
 
+import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.ConsensusMessage;
@@ -32,6 +33,10 @@ public interface Surroundings {
 
     /// A quorum has voted to finalize a higher block.
     void finalized();
+
+    /// This member has just backed the last of these blocks, which lead up from the tree's root. Its vote is not yet
+    /// synced.
+    void speculate(List<Block> chain);
 
     /// The next block of the final chain.
     void execute(Block block);

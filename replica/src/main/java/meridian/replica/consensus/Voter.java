@@ -62,14 +62,22 @@ final class Voter {
         if (guard.hasNullified()) return;
         long parentTimeMillis = path.root().timeMillis();
         long uncertifiedBytes = tree.uncertifiedBytes(path.root().block());
+        Link backed = null;
         for (Link link : path.links()) {
             if (link.height() > tree.certifiedHeight()) uncertifiedBytes += link.sizeBytes();
             boolean needed = !link.kept && link.signature != null;
             boolean fits = link.sizeBytes() == 0 || uncertifiedBytes <= Limits.UNCERTIFIED_BYTES;
-            if (needed && fits && isTimely(link, parentTimeMillis) && guard.notarize(link.whole(), this::cast))
+            if (needed && fits && isTimely(link, parentTimeMillis) && guard.notarize(link.whole(), this::cast)) {
                 link.kept = true;
+                backed = link;
+            }
             parentTimeMillis = link.header.timeMillis();
         }
+        if (backed != null)
+            around.speculate(path.links().stream()
+                    .limit(backed.height() - path.root().height())
+                    .map(Link::whole)
+                    .toList());
     }
 
     private boolean isTimely(Link link, long parentTimeMillis) {

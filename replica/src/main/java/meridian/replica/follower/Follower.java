@@ -112,7 +112,14 @@ public final class Follower implements Part {
 
     /// Executes the next block of the chain. Any other height, and any block of an ended epoch, is ignored.
     public void finalized(Block block) {
+        pipeline.speculation().expectFinal(block.height());
         execute(() -> pipeline.finalized(block));
+    }
+
+    /// Executes what it may of this chain before that is final, in place of any other that was proposed. The blocks are
+    /// consecutive, and the first one's parent is final.
+    public void proposed(List<Block> chain) {
+        pipeline.speculation().follow(chain);
     }
 
     /// Takes a certificate that the caller has verified.

@@ -10,7 +10,14 @@ public interface FollowerListener {
     /// The state was loaded, or replaced by a transfer. Blocks that were handed over before this are forgotten.
     default void restored(Restored state) {}
 
-    /// The next block was executed. Nothing of it is on disk yet, and it may not be certified yet.
+    /// A block that is not final was executed, on top of its parent. It may be undone, so only a statement that
+    /// names the block may rest on this. [#executed] follows if it becomes final, with the same results.
+    default void speculated(ExecutedBlock block) {}
+
+    /// So many speculated blocks were undone, which were all that lay above this height.
+    default void undone(long height, int blocks) {}
+
+    /// The next final block was executed. Nothing of it is on disk yet, and it may not be certified yet.
     default void executed(ExecutedBlock block) {}
 
     /// A certificate matches this node's own result. Heights only rise, and some are skipped.

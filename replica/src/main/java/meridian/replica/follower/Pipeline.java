@@ -34,6 +34,7 @@ final class Pipeline {
     private final Snapshotter snapshotter;
     private final List<FollowerListener> listeners;
     private final StateReads reads;
+    private final Speculation speculation;
     private final Deque<ExecutedBlock> uncertified = new ArrayDeque<>();
     private final NavigableMap<Long, Certificate<Commit>> early = new TreeMap<>();
     /// Final blocks that wait for the block log to catch up. Ordering hands over only so many beyond the last executed.
@@ -52,6 +53,7 @@ final class Pipeline {
         this.snapshotter = snapshotter;
         this.listeners = listeners;
         this.reads = new StateReads(follower);
+        this.speculation = new Speculation(follower, listeners, () -> ledger);
         this.status = FollowerStatus.without(Phase.LOADING, follower.genesis().roster());
     }
 
@@ -62,6 +64,11 @@ final class Pipeline {
 
     StateReads reads() {
         return reads;
+    }
+
+    /// Any thread.
+    Speculation speculation() {
+        return speculation;
     }
 
     /// Starts from a certified state.
@@ -118,6 +125,7 @@ final class Pipeline {
     private void execute(Block block) {
         Ledger state = ledger;
         if (state == null || !isNext(state, block)) return;
+        speculation.undoRivalsOf(state, List.of(block));
         executed(state, state.execute(block), false);
         Certificate<Commit> certificate = early.remove(block.height());
         if (certificate != null) certified(certificate);
@@ -197,6 +205,7 @@ final class Pipeline {
                 diverge(new Divergence(state.height(), voucher, state.commit()));
                 return false;
             }
+            speculation.undoRivalsOf(state, List.of(block.block()));
             ExecutedBlock executed =
                     follower.audits() ? state.execute(block.block()) : state.replay(block.block(), block.commit());
             executed(state, executed, run.partial());
@@ -210,6 +219,7 @@ final class Pipeline {
         publish(state);
         listeners.forEach(listener -> listener.executed(block));
         snapshotter.executed(state, catchingUp);
+        speculation.wake();
     }
 
     /// Moves the executed blocks up to a proven commit into `stored`, or raises the alarm if their result differs.

@@ -1,11 +1,14 @@
 package meridian.replica.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Merkle;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
@@ -23,25 +26,44 @@ import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.RecordTree;
 import meridian.replica.ledger.tree.Rehash;
 import meridian.replica.membership.MembershipState;
+import meridian.replica.membership.RulesVersion;
 import org.jspecify.annotations.Nullable;
 
-/// The state after some height, and the only way to change it. Confined to one loop.
+/// The state after some final height, and the only way to change it. Confined to one loop.
+///
+/// It can also [#speculate] on blocks above that height. That shows in no answer: every height, proof and snapshot
+/// is of the final state.
 public final class Ledger {
+    public static final int MAX_BLOCKS_AHEAD = 32;
+    public static final int MAX_BYTES_AHEAD = 8 << 20;
+
+    /// The ledger after one block.
+    ///
+    /// @param history holds the commits below `commit`
+    /// @param hashed null while [#replay] has left the state unhashed
+    private record Position(
+            Commit commit,
+            History history,
+            boolean isRooted,
+            State.Values values,
+            @Nullable Hashed hashed) {}
+
+    private record Hashed(StateSummary summary, Merkle banks) {}
+
+    private record Step(ExecutedBlock executed, Position after) {}
+
     private final State state;
     private final Parallel parallel;
     private final FeedDigests feedDigests = new FeedDigests();
-    private Commit commit;
-    private boolean isRooted = true;
-    /// Holds the commits below [#commit].
-    private History history;
-    /// Null while [#replay] has left the state unhashed.
-    private @Nullable StateSummary summary;
+    /// The blocks that are executed and not final. Each tree has a savepoint from before each of them.
+    private final List<Step> ahead = new ArrayList<>();
+
+    private Position settled;
 
     Ledger(State state, Commit commit, History history, Parallel parallel) {
         this.state = state;
-        this.commit = commit;
-        this.history = history;
         this.parallel = parallel;
+        this.settled = new Position(commit, history, true, state.values(), null);
     }
 
     /// The ledger at height 0, whose commit has the genesis hash for its block. Nobody signs that commit.
@@ -62,49 +84,88 @@ public final class Ledger {
         return new Ledger(state, first, History.EMPTY, parallel);
     }
 
-    /// Executes the block of the next height. It must be of the roster's epoch, since later blocks of an ended epoch
-    /// are void, and its batches' signatures must have been checked by this node or by a quorum.
+    /// Executes the final block of the next height, unless [#speculate] has. It must be of the roster's epoch,
+    /// since later blocks of an ended epoch are void, and its batches' signatures must have been checked by this
+    /// node or by a quorum.
     public ExecutedBlock execute(Block block) {
-        return advance(block, null);
+        return settle(block, null);
     }
 
     /// Like [#execute], but several times faster: it takes the state root from the block's known commit instead of
     /// hashing the state. All else is computed, so the caller compares the two commits, and calls [#checkStateRoot]
     /// after the last block.
     public ExecutedBlock replay(Block block, Commit known) {
-        return advance(block, known.stateRoot());
+        return settle(block, known.stateRoot());
+    }
+
+    /// Executes a block that may never become final, so that it can be undone.
+    ///
+    /// @return what [#execute] will, or null if the block must wait: it does not follow the last one executed, it
+    ///     could change the membership, or too much is not final
+    public @Nullable ExecutedBlock speculate(Block block) {
+        if (!block.header().parent().equals(tip().commit().block()) || !isNextAfter(tip(), block)) return null;
+        if (!leavesMembershipAlone(block.header()) || !hasRoomFor(block) || !checkStateRoot()) return null;
+        tip().values().trees().forEach(RecordTree::savepoint);
+        ahead.add(advance(block, null));
+        return ahead.getLast().executed();
+    }
+
+    /// Undoes the speculation from where it parts from this chain, which begins at the next height.
+    ///
+    /// @return the number of blocks undone
+    public int undoRivalsOf(List<Block> chain) {
+        int shared = 0;
+        int compared = Math.min(ahead.size(), chain.size());
+        while (shared < compared
+                && ahead.get(shared)
+                        .after()
+                        .commit()
+                        .block()
+                        .equals(chain.get(shared).hash())) shared++;
+        int undone = shared == compared ? 0 : ahead.size() - shared;
+        for (int i = 0; i < undone; i++) {
+            ahead.removeLast();
+            state.rollBackTo(tip().values());
+        }
+        return undone;
+    }
+
+    /// The height of the last block executed, final or not.
+    public long speculatedHeight() {
+        return tip().commit().height();
     }
 
     /// Whether the state is the one that [#commit] names. It hashes whatever [#replay] has changed.
     public boolean checkStateRoot() {
-        if (summary != null) return true;
-        if (isRooted) hashAccounts(state, parallel);
-        StateSummary actual = state.summarize(isRooted);
-        if (actual.isIn(commit)) summary = actual;
-        return summary != null;
+        if (settled.hashed() != null) return true;
+        if (isRooted()) hashAccounts(state, parallel);
+        Hashed actual = summarize(isRooted());
+        if (!actual.summary().isIn(commit())) return false;
+        settled = new Position(commit(), history(), isRooted(), settled.values(), actual);
+        return true;
     }
 
     /// Whether [#commit] covers the balances. If not, a proof of an account does not hold, and a snapshot can
     /// be read but not checked.
     public boolean isRooted() {
-        return isRooted;
+        return settled.isRooted();
     }
 
     public Commit commit() {
-        return commit;
+        return settled.commit();
     }
 
     public long height() {
-        return commit.height();
+        return commit().height();
     }
 
     /// The history whose root is in [#commit].
     public History history() {
-        return history;
+        return settled.history();
     }
 
     public MembershipState membership() {
-        return state.membership();
+        return settled.values().membership();
     }
 
     public Roster roster() {
@@ -113,90 +174,139 @@ public final class Ledger {
 
     /// Each bank's chain head, by the bank's index.
     public List<ChainHead> heads() {
-        return state.banks().all().stream().map(BankState::head).toList();
+        return headsIn(settled.values());
     }
 
     public BankState bank(int bank) {
-        return state.banks().get(bank);
+        return settled.values().rules().banks().get(bank);
     }
 
     public long operationCount() {
-        return state.operationCount();
+        return settled.values().operations();
     }
 
     public long batchCount() {
-        return state.batchCount();
+        return settled.values().batches();
     }
 
     public StateBound bound() {
-        return state.rules().bound(roster().parameters());
+        return settled.values().bound();
     }
 
     /// What the state root in [#commit] is the hash of.
     ///
     /// @throws IllegalStateException if replay has led to another state, as do the methods below
     public StateSummary summary() {
-        if (!checkStateRoot())
-            throw new IllegalStateException("the state at height " + height() + " has the wrong root");
-        return Objects.requireNonNull(summary);
+        return hashed().summary();
     }
 
     /// Proves the account's state, or its absence, against [#commit].
     public AccountProof proveAccount(AccountId account) {
-        return state.rules().prove(account, summary());
+        return state.rules().prove(account, settled.values().rules(), summary());
     }
 
     /// Proves the state of a bank in the roster against [#commit].
     public BankProof proveBank(int bank) {
-        return new BankProof(bank(bank), TreePath.in(state.banks().tree(), bank), summary());
+        return new BankProof(bank(bank), TreePath.in(hashed().banks(), bank), summary());
     }
 
-    /// The state as it is now, in chunks of about 280 KB. No account is copied here.
+    /// The state at [#height], in chunks of about 280 KB. Only accounts that speculation has changed are copied here.
     public Snapshot snapshot() {
         return snapshot(Manifest.DEFAULT_CHUNK_LEVEL);
     }
 
     /// Like [#snapshot()], with `4^chunkLevel` records to a chunk.
     public Snapshot snapshot(int chunkLevel) {
-        return new Snapshot(state, commit, history, summary(), chunkLevel);
+        return new Snapshot(settled.values(), commit(), history(), summary(), chunkLevel);
     }
 
-    private ExecutedBlock advance(Block block, @Nullable Hash knownStateRoot) {
-        long epoch = roster().committee().epoch();
-        if (block.height() != height() + 1 || block.header().epoch() != epoch) {
-            throw new IllegalArgumentException(block + " does not follow height " + height() + " in epoch " + epoch);
+    private Position tip() {
+        return ahead.isEmpty() ? settled : ahead.getLast().after();
+    }
+
+    private boolean isNextAfter(Position position, Block block) {
+        return block.height() == position.commit().height() + 1
+                && block.header().epoch() == roster().committee().epoch();
+    }
+
+    /// Nor may a block that is not final stop the node, as one under unknown rules does.
+    private boolean leavesMembershipAlone(BlockHeader block) {
+        return block.acts().isEmpty()
+                && !block.followsVersionOne()
+                && membership().rules().at(block.height()) <= RulesVersion.KNOWN;
+    }
+
+    private boolean hasRoomFor(Block block) {
+        long bytes = ahead.stream()
+                .mapToLong(step -> step.executed().block().sizeBytes())
+                .sum();
+        return ahead.size() < MAX_BLOCKS_AHEAD && bytes + block.sizeBytes() <= MAX_BYTES_AHEAD;
+    }
+
+    private ExecutedBlock settle(Block block, @Nullable Hash knownStateRoot) {
+        if (!isNextAfter(settled, block)) {
+            throw new IllegalArgumentException(block + " does not follow height " + height() + " in epoch "
+                    + roster().committee().epoch());
         }
+        undoRivalsOf(List.of(block));
+        if (!ahead.isEmpty()) settled.values().trees().forEach(RecordTree::release);
+        Step step = ahead.isEmpty() ? advance(block, knownStateRoot) : ahead.removeFirst();
+        settled = step.after();
+        return step.executed();
+    }
+
+    private Step advance(Block block, @Nullable Hash knownStateRoot) {
+        Position before = tip();
         // First, because it throws if this build does not know the rules, and nothing may have changed by then.
         MembershipState next = membership().apply(block.header());
         var execution = new BlockExecution(state, block, parallel, feedDigests);
         execution.apply();
         state.adopt(next);
 
-        isRooted = RootSchedule.isRooted(block, commit.timeMillis());
+        boolean isRooted = RootSchedule.isRooted(block, before.commit().timeMillis());
         if (isRooted && knownStateRoot == null) hashAccounts(state, parallel);
         BlockExecution.Sealed sealed = execution.seal();
-        summary = knownStateRoot == null ? state.summarize(isRooted) : null;
+        Hashed hashed = knownStateRoot == null ? summarize(isRooted) : null;
 
+        long epoch = block.header().epoch();
         Committee committee = next.roster().committee();
-        history = history.with(commit);
-        commit = new Commit(
+        History history = before.history().with(before.commit());
+        var commit = new Commit(
                 epoch,
                 block.height(),
                 block.header().timeMillis(),
                 block.hash(),
                 sealed.summary().root(),
-                summary == null ? Objects.requireNonNull(knownStateRoot) : summary.root(),
+                hashed == null
+                        ? Objects.requireNonNull(knownStateRoot)
+                        : hashed.summary().root(),
                 history.root(),
                 committee.epoch() == epoch ? null : committee);
-        return new ExecutedBlock(
+        State.Values values = state.values();
+        var executed = new ExecutedBlock(
                 execution.prove(sealed, commit, history),
-                heads(),
+                headsIn(values),
                 next,
-                operationCount(),
-                batchCount(),
-                state.rules().supply(),
+                values.operations(),
+                values.batches(),
+                values.rules().supply(),
                 state.tree(Table.SETTLEMENTS).size(),
-                bound());
+                values.bound());
+        return new Step(executed, new Position(commit, history, isRooted, values, hashed));
+    }
+
+    private Hashed hashed() {
+        if (!checkStateRoot())
+            throw new IllegalStateException("the state at height " + height() + " has the wrong root");
+        return Objects.requireNonNull(settled.hashed());
+    }
+
+    private Hashed summarize(boolean isRooted) {
+        return new Hashed(state.summarize(isRooted), state.banks().tree());
+    }
+
+    private static List<ChainHead> headsIn(State.Values values) {
+        return values.rules().banks().stream().map(BankState::head).toList();
     }
 
     private static void hashAccounts(State state, Parallel parallel) {

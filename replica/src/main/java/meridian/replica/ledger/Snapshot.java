@@ -9,6 +9,7 @@ import meridian.protocol.proof.StateSummary;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.FrozenTree;
+import meridian.replica.ledger.tree.RecordTree;
 
 /// The state at one height, which any thread may read while execution goes on. Each chunk can be taken once. Close
 /// it when done: until then the ledger keeps the old bytes of whatever it changes in chunks not yet taken.
@@ -23,10 +24,10 @@ public final class Snapshot implements AutoCloseable {
     /// Without its chunk roots, whose list is left for the reader's thread to build.
     private final Manifest manifest;
 
-    Snapshot(State state, Commit commit, History history, StateSummary summary, int chunkLevel) {
-        for (Table table : Table.values()) trees.add(state.tree(table).freeze(chunkLevel));
-        manifest =
-                new Manifest(commit, history, summary, state.banks().all(), state.membership(), chunkLevel, List.of());
+    Snapshot(State.Values state, Commit commit, History history, StateSummary summary, int chunkLevel) {
+        for (RecordTree tree : state.trees()) trees.add(tree.freeze(chunkLevel));
+        manifest = new Manifest(
+                commit, history, summary, state.rules().banks(), state.membership(), chunkLevel, List.of());
     }
 
     /// Built on each call.

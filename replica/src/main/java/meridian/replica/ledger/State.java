@@ -1,5 +1,6 @@
 package meridian.replica.ledger;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import meridian.protocol.crypto.Hash;
@@ -11,6 +12,7 @@ import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.rules.Banks;
 import meridian.replica.ledger.rules.Rules;
+import meridian.replica.ledger.rules.StateBound;
 import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.RecordTree;
 import meridian.replica.membership.MembershipState;
@@ -19,6 +21,13 @@ import meridian.replica.membership.MembershipState;
 final class State {
     /// The numbers that the state holds beside its trees.
     record Counters(long supply, long day, long operations, long batches) {}
+
+    /// The state after one block, but for the content of its trees. Immutable.
+    record Values(Rules.Values rules, MembershipState membership, long operations, long batches, StateBound bound) {
+        Collection<RecordTree> trees() {
+            return rules.trees().values();
+        }
+    }
 
     private final Banks banks;
     private final Rules rules;
@@ -57,12 +66,16 @@ final class State {
         return bankNames;
     }
 
-    long operationCount() {
-        return operationCount;
+    Values values() {
+        StateBound bound = rules.bound(membership.roster().parameters());
+        return new Values(rules.values(), membership, operationCount, batchCount, bound);
     }
 
-    long batchCount() {
-        return batchCount;
+    /// Undoes the last block, which began with a savepoint in each tree and left the membership alone.
+    void rollBackTo(Values before) {
+        rules.rollBackTo(before.rules());
+        operationCount = before.operations();
+        batchCount = before.batches();
     }
 
     void countBatch(int operations) {

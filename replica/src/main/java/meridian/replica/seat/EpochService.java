@@ -351,6 +351,11 @@ final class EpochService {
         }
 
         @Override
+        public void speculate(List<Block> chain) {
+            execution.proposed(chain);
+        }
+
+        @Override
         public void execute(Block block) {
             decidedNanos.put(block.height(), seat.now());
             execution.finalized(block);

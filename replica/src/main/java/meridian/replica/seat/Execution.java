@@ -1,5 +1,6 @@
 package meridian.replica.seat;
 
+import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
@@ -9,6 +10,9 @@ import meridian.protocol.wire.Bytes;
 
 /// What ordering needs from the pipeline beneath it. Any thread may call it.
 public interface Execution {
+    /// The chain that this member backs, from a final block up. It may be executed now, and undone if need be.
+    void proposed(List<Block> chain);
+
     /// The next block of the chain, which is on its way to the journal.
     void finalized(Block block);
 

@@ -57,6 +57,8 @@ public final class SimNode extends Host {
     private boolean hasOpeningBalances = true;
     private boolean mayBeFenced;
     private int fences;
+    private long speculatedBlocks;
+    private long undoneBlocks;
     private long height;
 
     SimNode(World world, String machineName, Node founded, int site, Volume volume) {
@@ -104,6 +106,15 @@ public final class SimNode extends Host {
     /// How many fresh voting keys it has made.
     public int fences() {
         return fences;
+    }
+
+    /// Those that it executed before they were final, in all its lives.
+    public long speculatedBlocks() {
+        return speculatedBlocks;
+    }
+
+    public long undoneBlocks() {
+        return undoneBlocks;
     }
 
     /// For filling, slowing or copying it. Use [#damage] for damage, so that a fence is expected.
@@ -318,14 +329,34 @@ public final class SimNode extends Host {
     }
 
     private final class Results implements FollowerListener {
+        private long speculatedHeight;
+
         @Override
         public void restored(Restored restored) {
+            speculatedHeight = 0;
             reached(restored.commit());
+        }
+
+        @Override
+        public void speculated(ExecutedBlock block) {
+            speculatedBlocks++;
+            speculatedHeight = block.height();
+            charge(block);
+        }
+
+        @Override
+        public void undone(long keptHeight, int blocks) {
+            undoneBlocks += blocks;
+            speculatedHeight = keptHeight;
         }
 
         @Override
         public void executed(ExecutedBlock block) {
             reached(block.commit());
+            if (block.height() > speculatedHeight) charge(block);
+        }
+
+        private void charge(ExecutedBlock block) {
             Processor processor = machine.processor();
             long operations =
                     block.block().batches().stream().mapToLong(Batch::count).sum();

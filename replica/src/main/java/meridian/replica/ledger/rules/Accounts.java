@@ -7,6 +7,7 @@ import static meridian.replica.ledger.tree.AccountTable.NO_SLOT;
 
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.proof.AccountLeaf;
 import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Parameter;
@@ -131,11 +132,24 @@ final class Accounts {
         return balances.count();
     }
 
-    AccountProof prove(AccountId account, StateSummary summary) {
-        long key = account.key();
-        long slot = find(key);
-        boolean hasHolds = slot != NO_SLOT && (balances.flags(slot) & HELD) != 0;
-        return new AccountProof(account, balances.prove(key), hasHolds ? held.prove(key) : null, summary);
+    AccountTable held() {
+        return held;
+    }
+
+    void restore(AccountTable earlierHeld) {
+        held = earlierHeld;
+    }
+
+    /// Proves from the settled trees.
+    AccountProof prove(AccountId account, AccountTable settledHeld, StateSummary summary) {
+        AccountProof.Leaf leaf = balances.prove(account.key());
+        boolean hasHolds = leaf != null && hasHolds(leaf.content().array(), account);
+        return new AccountProof(account, leaf, hasHolds ? settledHeld.prove(account.key()) : null, summary);
+    }
+
+    private static boolean hasHolds(byte[] leaf, AccountId account) {
+        int position = AccountLeaf.find(leaf, 0, account.number());
+        return position >= 0 && (AccountLeaf.flags(leaf, AccountLeaf.cell(0, position)) & HELD) != 0;
     }
 
     private boolean isClosed(long slot) {

@@ -16,6 +16,10 @@ final class Allowances {
 
     Allowances(Banks banks) {
         this.banks = banks;
+        recount();
+    }
+
+    void recount() {
         accountsOpened = banks.all().stream()
                 .mapToLong(bank -> bank.usage().accountsOpened())
                 .sum();

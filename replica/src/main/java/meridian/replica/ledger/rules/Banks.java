@@ -37,6 +37,11 @@ public final class Banks {
         changed.set(bank);
     }
 
+    /// Goes back to earlier states of the same banks.
+    void restore(List<BankState> earlier) {
+        for (int bank = 0; bank < earlier.size(); bank++) set(bank, earlier.get(bank));
+    }
+
     public Merkle tree() {
         if (changed.isEmpty()) return tree;
         leaves = Arrays.copyOf(leaves, states.size() * Hash.BYTES);

@@ -17,6 +17,10 @@ final class BusinessDay {
         return day;
     }
 
+    void restore(long earlierDay) {
+        day = earlierDay;
+    }
+
     /// Naming the day keeps a late vote from counting towards the next one.
     Outcome vote(int bank, long votedDay) {
         if (votedDay != day) return Outcome.WRONG_DAY;

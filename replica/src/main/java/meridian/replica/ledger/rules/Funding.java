@@ -32,6 +32,10 @@ final class Funding {
         return supply;
     }
 
+    void restore(long earlierSupply) {
+        supply = earlierSupply;
+    }
+
     /// Approves, issues or redeems. A decline uses up neither the reference nor the approvals.
     Outcome apply(int bank, Operation.Funding funding, Law law) {
         if (funding.amount() <= 0) return Outcome.INVALID_AMOUNT;
@@ -71,5 +75,6 @@ final class Funding {
         int record = settlements.append();
         System.arraycopy(reference, 0, settlements.edit(record), settlements.offset(record), SETTLEMENT_BYTES);
         settled.add(reference);
+        settlements.onRollBack(() -> settled.remove(reference));
     }
 }

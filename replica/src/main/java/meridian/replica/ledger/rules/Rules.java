@@ -11,6 +11,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountProof;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.Effects;
 import meridian.protocol.proof.FeedEntries;
 import meridian.protocol.proof.Outcomes;
@@ -23,6 +24,10 @@ import meridian.replica.ledger.tree.RecordTree;
 
 /// Applies operations to the state's trees. It reads nothing but them and its arguments.
 public final class Rules {
+    /// The little that the rules keep outside their trees, and which trees those were, after one block.
+    public record Values(
+            Map<Table, RecordTree> trees, AccountTable held, List<BankState> banks, long supply, long day) {}
+
     private static final int PREFETCHED_OPERATIONS = 128;
 
     private final Postings postings = new Postings();
@@ -130,8 +135,24 @@ public final class Rules {
         return businessDay.day();
     }
 
-    public AccountProof prove(AccountId account, StateSummary summary) {
-        return accounts.prove(account, summary);
+    public Values values() {
+        return new Values(new EnumMap<>(trees), accounts.held(), banks.all(), supply(), day());
+    }
+
+    /// Goes back to these values, and to the savepoint that each of their trees took last.
+    public void rollBackTo(Values earlier) {
+        earlier.trees().values().forEach(RecordTree::rollBack);
+        trees.putAll(earlier.trees());
+        accounts.restore(earlier.held());
+        banks.restore(earlier.banks());
+        allowances.recount();
+        funding.restore(earlier.supply());
+        businessDay.restore(earlier.day());
+    }
+
+    /// Proves from the settled trees, to which the values and the summary must belong.
+    public AccountProof prove(AccountId account, Values settled, StateSummary summary) {
+        return accounts.prove(account, settled.held(), summary);
     }
 
     private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Law law) {

@@ -21,7 +21,7 @@ public final class AccountTable {
     private static final int SEARCHED_TOGETHER = 64;
 
     private final RecordTree tree;
-    private final LeafDirectory directory = new LeafDirectory();
+    private final LeafDirectory directory;
     private final DenseRuns runs = new DenseRuns();
     /// The accounts of each bank that has a range.
     private long[] counts = new long[0];
@@ -29,6 +29,7 @@ public final class AccountTable {
     /// Takes over a tree of leaves that is empty or was checked against a state root.
     public AccountTable(RecordTree tree) {
         this.tree = tree;
+        this.directory = new LeafDirectory(tree::onRollBack);
         for (int leaf = 0; leaf < tree.size(); leaf++) {
             long firstKey = AccountLeaf.firstKey(tree.page(leaf), tree.offset(leaf));
             directory.add(firstKey, leaf);
@@ -39,7 +40,8 @@ public final class AccountTable {
         }
     }
 
-    /// Gives each bank below this index that has no range an empty leaf for all of its numbers.
+    /// Gives each bank below this index that has no range an empty leaf for all of its numbers. This cannot be rolled
+    /// back.
     public void coverBanks(int banks) {
         for (int bank = counts.length; bank < banks; bank++) {
             counts = Arrays.copyOf(counts, bank + 1);
@@ -126,7 +128,7 @@ public final class AccountTable {
 
     /// Returns the new amount.
     public long add(long slot, long change) {
-        byte[] page = tree.edit(leafOf(slot));
+        byte[] page = editCell(slot);
         int cell = cellOf(slot);
         long amount = AccountLeaf.amount(page, cell) + change;
         if (amount < 0) throw new IllegalStateException("an amount would be negative or overflow");
@@ -135,7 +137,7 @@ public final class AccountTable {
     }
 
     public void setFlag(long slot, int flag, boolean set) {
-        byte[] page = tree.edit(leafOf(slot));
+        byte[] page = editCell(slot);
         int flags = set ? flags(slot) | flag : flags(slot) & ~flag;
         AccountLeaf.setAccount(page, cellOf(slot), AccountLeaf.number(page, cellOf(slot)), flags);
     }
@@ -150,11 +152,18 @@ public final class AccountTable {
         insertInto(tree.size() - 1, key, amount);
     }
 
-    /// The leaf that answers for the key, or null if its bank is not covered.
+    /// The leaf of the settled tree that answers for the key, or null if its bank is not covered.
     public AccountProof.@Nullable Leaf prove(long key) {
         if (!isCovered(key)) return null;
         int leaf = directory.floor(key);
-        return new AccountProof.Leaf(new Bytes(tree.copyOf(leaf)), tree.path(leaf));
+        // A leaf that is not settled was split from the one whose range lies before its own.
+        while (leaf >= tree.settledSize())
+            leaf = directory.floor(AccountLeaf.firstKey(tree.page(leaf), tree.offset(leaf)) - 1);
+        return new AccountProof.Leaf(new Bytes(tree.settledCopyOf(leaf)), tree.path(leaf));
+    }
+
+    private byte[] editCell(long slot) {
+        return tree.edit(leafOf(slot), AccountLeaf.cell(0, (int) slot & (CAPACITY - 1)), CELL_BYTES);
     }
 
     private boolean isCovered(long key) {
@@ -211,6 +220,7 @@ public final class AccountTable {
         AccountLeaf.setAmount(page, cell, amount);
         AccountLeaf.setRange(page, at, AccountLeaf.firstKey(page, at), AccountLeaf.lastNumber(page, at), count + 1);
         counts[AccountId.bankOf(key)]++;
+        tree.onRollBack(() -> counts[AccountId.bankOf(key)]--);
         return slot(leaf, position);
     }
 

@@ -56,9 +56,7 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
         Arrays.fill(referenceRecords, NO_RECORD);
         for (int record = 0; record < tree.size(); record++) {
             var in = new Reader(tree.copyOf(record));
-            int tag = in.u8();
-            used.set(record, tag != 0);
-            if (tag == REFERENCE) referenceRecords[in.u32()] = record;
+            if (in.u8() == REFERENCE) referenceRecords[in.u32()] = record;
         }
         for (int record = 0; record < tree.size(); record++) {
             var in = new Reader(tree.copyOf(record));
@@ -98,14 +96,16 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
         int referenceRecord = reference.isEmpty()
                 ? NO_RECORD
                 : fill(REFERENCE, out -> out.u32(record).put(reference));
-        index(new Placed<>(record, entry, referenceRecord));
+        var placed = new Placed<>(record, entry, referenceRecord);
+        index(placed);
+        tree.onRollBack(() -> unindex(placed));
     }
 
     public void remove(Key key) {
-        Placed<E> placed = byKey.remove(key);
+        Placed<E> placed = byKey.get(key);
         if (placed == null) return;
-        byExpiry.remove(placed);
-        countByBank.merge(key.bank(), -1, Integer::sum);
+        unindex(placed);
+        tree.onRollBack(() -> index(placed));
         free(placed.record());
         if (placed.referenceRecord() != NO_RECORD) free(placed.referenceRecord());
     }
@@ -134,7 +134,6 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
     }
 
     private void free(int record) {
-        used.clear(record);
         int at = tree.offset(record);
         Arrays.fill(tree.edit(record), at, at + tree.recordBytes(), (byte) 0);
     }
@@ -143,5 +142,18 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
         byKey.put(placed.entry().key(), placed);
         byExpiry.add(placed);
         countByBank.merge(placed.entry().key().bank(), 1, Integer::sum);
+        setUsed(placed, true);
+    }
+
+    private void unindex(Placed<E> placed) {
+        byKey.remove(placed.entry().key());
+        byExpiry.remove(placed);
+        countByBank.merge(placed.entry().key().bank(), -1, Integer::sum);
+        setUsed(placed, false);
+    }
+
+    private void setUsed(Placed<E> placed, boolean isUsed) {
+        used.set(placed.record(), isUsed);
+        if (placed.referenceRecord() != NO_RECORD) used.set(placed.referenceRecord(), isUsed);
     }
 }

@@ -31,9 +31,9 @@ public final class FrozenTree {
         private final List<OldRecord> old = new ArrayList<>();
         private boolean taken;
 
-        synchronized void preserve(int index, int position) {
+        synchronized void preserve(int index, int position, byte @Nullable [] bytes) {
             if (isPreserved(index)) return;
-            if (!taken) old.add(new OldRecord(position, copy(index, chunking.recordBytes())));
+            if (!taken) old.add(new OldRecord(position, bytes != null ? bytes : copy(index, chunking.recordBytes())));
             preserved.accumulateAndGet(index / Long.SIZE, 1L << index, (word, bit) -> word | bit);
         }
 
@@ -79,9 +79,14 @@ public final class FrozenTree {
     }
 
     void preserve(int index) {
+        preserve(index, null);
+    }
+
+    /// @param bytes what the record was, or null if it still is
+    void preserve(int index, byte @Nullable [] bytes) {
         if (released || index >= chunking.records() || isPreserved(index)) return;
         int chunk = chunking.chunkOf(index);
-        chunk(chunk).preserve(index, index - chunking.firstOf(chunk));
+        chunk(chunk).preserve(index, index - chunking.firstOf(chunk), bytes);
     }
 
     private boolean isPreserved(int index) {

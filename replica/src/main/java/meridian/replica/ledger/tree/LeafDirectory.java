@@ -3,6 +3,7 @@ package meridian.replica.ledger.tree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /// Finds the leaf whose range starts at or before a key. It is a B+ tree and hashes nothing, so no choice of account
 /// numbers makes a search or an addition worse than logarithmic. It is derived from the leaves, and not certified.
@@ -40,15 +41,25 @@ final class LeafDirectory {
             keys[position] = key;
             values[position] = value;
         }
+
+        void remove(int position) {
+            System.arraycopy(keys, position + 1, keys, position, --size - position);
+            System.arraycopy(values, position + 1, values, position, size - position);
+            keys[size] = UNUSED;
+        }
     }
 
     private final List<Node> nodes = new ArrayList<>();
+    private final Consumer<Runnable> inverses;
     private int root = addNode();
     private int levels = 1;
     private long highestKey = -1;
 
     /// Starts with an entry below every bank's keys, so that each of them has a floor.
-    LeafDirectory() {
+    ///
+    /// @param inverses is told how to take back each step of an addition, which works in the opposite order
+    LeafDirectory(Consumer<Runnable> inverses) {
+        this.inverses = inverses;
         nodes.get(root).insert(0, -1, -1);
     }
 
@@ -93,7 +104,12 @@ final class LeafDirectory {
             }
             node = nodes.get(node.values[position]);
         }
-        node.insert(node.floor(firstKey) + 1, firstKey, leaf);
+        insert(node, node.floor(firstKey) + 1, firstKey, leaf);
+    }
+
+    private void insert(Node node, int position, long key, int value) {
+        node.insert(position, key, value);
+        inverses.accept(() -> node.remove(position));
     }
 
     private void addLevel() {
@@ -101,6 +117,11 @@ final class LeafDirectory {
         root = addNode();
         nodes.get(root).insert(0, -1, below);
         levels++;
+        inverses.accept(() -> {
+            nodes.removeLast();
+            root = below;
+            levels--;
+        });
     }
 
     private void splitChild(Node parent, int position, int kept) {
@@ -112,7 +133,11 @@ final class LeafDirectory {
         System.arraycopy(lower.values, kept, upper.values, 0, upper.size);
         Arrays.fill(lower.keys, kept, FANOUT, UNUSED);
         lower.size = kept;
-        parent.insert(position + 1, upper.keys[0], number);
+        inverses.accept(() -> {
+            nodes.removeLast();
+            for (int i = 0; i < upper.size; i++) lower.insert(lower.size, upper.keys[i], upper.values[i]);
+        });
+        insert(parent, position + 1, upper.keys[0], number);
     }
 
     private int addNode() {

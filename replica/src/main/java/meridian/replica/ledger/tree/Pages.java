@@ -83,11 +83,12 @@ final class Pages {
         }
     }
 
-    byte[] copyOfFirst(int records) {
+    /// The records must begin a page, or lie within one.
+    byte[] copyOf(int first, int records) {
         var copy = new byte[records * recordBytes];
-        for (int first = 0; first < records; first += PAGE_RECORDS) {
-            int bytes = Math.min(PAGE_RECORDS, records - first) * recordBytes;
-            System.arraycopy(page(first), 0, copy, first * recordBytes, bytes);
+        for (int done = 0; done < records; done += PAGE_RECORDS) {
+            int bytes = Math.min(PAGE_RECORDS, records - done) * recordBytes;
+            System.arraycopy(page(first + done), offset(first), copy, done * recordBytes, bytes);
         }
         return copy;
     }

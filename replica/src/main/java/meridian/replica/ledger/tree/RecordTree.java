@@ -2,6 +2,7 @@ package meridian.replica.ledger.tree;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.crypto.BulkHasher;
@@ -11,9 +12,13 @@ import meridian.protocol.crypto.Sha256;
 import meridian.protocol.proof.StateTree;
 import meridian.protocol.proof.TreePath;
 import meridian.protocol.proof.TreeRoot;
+import org.jspecify.annotations.Nullable;
 
 /// Equal-sized records under a [StateTree]. Records are changed in place, and hashed only when a root is wanted.
 /// Confined to one loop, except where a method says otherwise.
+///
+/// Changes made after a [#savepoint] can be rolled back. The *settled* tree is the one before all such changes, and it
+/// is what [#path] and [#freeze] show.
 public final class RecordTree {
     private static final int PREFETCHED = 16;
 
@@ -22,6 +27,10 @@ public final class RecordTree {
     private final List<Pages> levels = new ArrayList<>();
     private final ChangedRecords changed = new ChangedRecords();
     private final List<FrozenTree> frozen = new ArrayList<>();
+    /// The oldest first.
+    private final List<Savepoint> savepoints = new ArrayList<>();
+
+    private @Nullable Savepoint newest;
     private int size;
 
     public RecordTree(int recordBytes) {
@@ -58,9 +67,53 @@ public final class RecordTree {
 
     /// Like [#page], for a caller that is about to change the record.
     public byte[] edit(int index) {
+        return edit(index, 0, recordBytes);
+    }
+
+    /// Like [#edit(int)], for a caller that changes only so many bytes from this offset in the record.
+    byte[] edit(int index, int offset, int length) {
         changed.add(index);
         preserve(index);
+        if (newest != null) newest.saveBytes(records, index, offset, length);
         return records.page(index);
+    }
+
+    /// Tells how to take back a change to something that is derived from the records. Inverses run newest first.
+    public void onRollBack(Runnable inverse) {
+        if (newest != null) newest.saveInverse(inverse);
+    }
+
+    public void savepoint() {
+        newest = new Savepoint(size);
+        savepoints.add(newest);
+    }
+
+    /// Goes back to the newest savepoint, and drops it. Open snapshots already have the old bytes of all that this
+    /// changes.
+    public void rollBack() {
+        Savepoint savepoint = savepoints.removeLast();
+        newest = savepoints.isEmpty() ? null : savepoints.getLast();
+        savepoint.restore(records, levels, changed::add);
+        size = savepoint.size();
+        for (int index : changed.drain()) {
+            if (index < size) changed.add(index);
+        }
+    }
+
+    /// Drops the oldest savepoint, which settles the changes up to the next.
+    public void release() {
+        savepoints.removeFirst();
+        if (savepoints.isEmpty()) newest = null;
+    }
+
+    int settledSize() {
+        return savepoints.isEmpty() ? size : savepoints.getFirst().size();
+    }
+
+    byte[] settledCopyOf(int index) {
+        byte[] copy = copyOf(index);
+        for (Savepoint savepoint : savepoints.reversed()) savepoint.revertRecords(index, index + 1, _ -> copy);
+        return copy;
     }
 
     /// Gives open snapshots a record's old bytes. [#edit] does so anyway, but several threads may do this ahead of it,
@@ -94,25 +147,34 @@ public final class RecordTree {
         return new TreeRoot(size, size == 0 ? Hash.ZERO : node(StateTree.depth(size), 0));
     }
 
-    /// A record's path to the [#root].
+    /// A record's path to the root of the settled tree. If there are savepoints, all must have been hashed before them.
     public TreePath path(int index) {
-        hashChanges();
+        if (newest == null) hashChanges();
         var siblings = new ArrayList<Hash>();
-        for (int level = 0; level < StateTree.depth(size); level++) {
+        for (int level = 0; level < StateTree.depth(settledSize()); level++) {
             int own = index >> (level * StateTree.ARITY_BITS);
             int first = own - own % StateTree.ARITY;
-            for (int sibling = first; sibling < first + StateTree.ARITY; sibling++) {
-                if (sibling != own) siblings.add(node(level, sibling));
+            byte[] family = settledHashes(level, first, StateTree.ARITY);
+            for (int i = 0; i < StateTree.ARITY; i++) {
+                if (first + i != own) siblings.add(Hash.at(family, i * Hash.BYTES));
             }
         }
         return new TreePath(index, siblings);
     }
 
-    /// The records as they are now, for another loop to read while they go on changing.
+    /// The settled records, for another loop to read while they go on changing. The chunks' roots hold if a [#path]
+    /// would.
     public FrozenTree freeze(int chunkLevel) {
-        var chunking = new Chunking(recordBytes, root().leaves(), chunkLevel);
-        byte[] roots = size == 0 ? new byte[0] : levels.get(chunking.level()).copyOfFirst(chunking.chunks());
+        if (newest == null) hashChanges();
+        reserveLevels(StateTree.depth(size));
+        int settled = settledSize();
+        var chunking = new Chunking(recordBytes, settled, chunkLevel);
+        byte[] roots = settled == 0 ? new byte[0] : settledHashes(chunking.level(), 0, chunking.chunks());
         var view = new FrozenTree(chunking, roots, records.pinned());
+        var old = new HashMap<Integer, byte[]>();
+        for (Savepoint savepoint : savepoints.reversed())
+            savepoint.revertRecords(0, settled, index -> old.computeIfAbsent(index, this::copyOf));
+        old.forEach(view::preserve);
         frozen.removeIf(FrozenTree::isReleased);
         frozen.add(view);
         return view;
@@ -143,6 +205,7 @@ public final class RecordTree {
     void hashRecords(int[] indexes, int from, int to) {
         BulkHasher hasher = Sha256.bulk();
         Pages leaves = levels.getFirst();
+        if (newest != null) newest.saveHashes(0, leaves, indexes, from, to);
         for (int i = from; i < to; i++) {
             if ((i - from) % PREFETCHED == 0) prefetch(indexes, i, Math.min(to, i + PREFETCHED));
             int index = indexes[i];
@@ -160,6 +223,7 @@ public final class RecordTree {
             end = toParents(nodes, from, end);
             Pages children = levels.get(above - 1);
             Pages parents = levels.get(above);
+            if (newest != null) newest.saveHashes(above, parents, nodes, from, end);
             for (int i = from; i < end; i++) {
                 if ((i - from) % PREFETCHED == 0) {
                     children.prefetch(nodes, i, Math.min(end, i + PREFETCHED), StateTree.ARITY);
@@ -175,6 +239,12 @@ public final class RecordTree {
             hasher.flush();
         }
         return end;
+    }
+
+    private byte[] settledHashes(int level, int first, int count) {
+        byte[] copy = levels.get(level).copyOf(first, count);
+        for (int i = savepoints.size() - 1; i >= 0; i--) savepoints.get(i).revertHashes(level, first, copy);
+        return copy;
     }
 
     private void hashChanges() {

@@ -31,6 +31,9 @@ public record Counts(Map<Measure, Long> values) {
         FEWEST_VIEWS(Math::min),
         BLOCKS(Long::sum),
         FEWEST_BLOCKS(Math::min),
+        /// Executed before they were final, by each member.
+        SPECULATED_BLOCKS(Long::sum),
+        UNDONE_BLOCKS(Long::sum),
         OPERATIONS(Long::sum),
         EPOCH_CHANGES(Long::sum),
         SWAPS(Long::sum),
@@ -85,6 +88,12 @@ public record Counts(Map<Measure, Long> values) {
         values.put(Measure.FEWEST_VIEWS, consortium.checker().views());
         values.put(Measure.BLOCKS, consortium.height());
         values.put(Measure.FEWEST_BLOCKS, consortium.height());
+        values.put(
+                Measure.SPECULATED_BLOCKS,
+                consortium.nodes().stream().mapToLong(SimNode::speculatedBlocks).sum());
+        values.put(
+                Measure.UNDONE_BLOCKS,
+                consortium.nodes().stream().mapToLong(SimNode::undoneBlocks).sum());
         values.put(Measure.OPERATIONS, consortium.chain().operations());
         values.put(Measure.EPOCH_CHANGES, consortium.committee().epoch() - 1);
         values.put(Measure.SWAPS, swaps(consortium));

@@ -1,0 +1,68 @@
+package meridian.replica.follower;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import meridian.protocol.chain.Block;
+import meridian.replica.ledger.ExecutedBlock;
+import meridian.replica.ledger.Ledger;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps the ledger executing the chain that this member backs, ahead of finality. On the execution loop, unless a
+/// method says otherwise.
+///
+/// It takes one block in each turn of the loop, so final blocks and reads wait for one at most. And it passes over a
+/// block that is final by then: where execution is the bottleneck it runs behind finality, and keeps no undo at all.
+final class Speculation {
+    private final Follower follower;
+    private final List<FollowerListener> listeners;
+    private final Supplier<@Nullable Ledger> ledger;
+    private final AtomicBoolean isPosted = new AtomicBoolean();
+    private volatile List<Block> chain = List.of();
+    private volatile long finalHeight;
+
+    /// @param ledger gives the state, or null while none may execute
+    Speculation(Follower follower, List<FollowerListener> listeners, Supplier<@Nullable Ledger> ledger) {
+        this.follower = follower;
+        this.listeners = listeners;
+        this.ledger = ledger;
+    }
+
+    /// Any thread.
+    void follow(List<Block> proposed) {
+        chain = proposed;
+        wake();
+    }
+
+    /// The block of this height is final, and on its way to the loop. Any thread.
+    void expectFinal(long height) {
+        finalHeight = height;
+    }
+
+    /// Goes on soon, if there is anything to go on with. Any thread.
+    void wake() {
+        if (!chain.isEmpty() && !isPosted.getAndSet(true)) follower.execute(this::step);
+    }
+
+    /// Undoes what was executed on another branch than these blocks, the first of which is next after the final height.
+    void undoRivalsOf(Ledger state, List<Block> blocks) {
+        int undone = state.undoRivalsOf(blocks);
+        if (undone > 0) listeners.forEach(listener -> listener.undone(state.speculatedHeight(), undone));
+    }
+
+    private void step() {
+        isPosted.set(false);
+        Ledger state = ledger.get();
+        if (state == null) return;
+        List<Block> open =
+                chain.stream().filter(block -> block.height() > state.height()).toList();
+        if (open.isEmpty() || !Pipeline.isNext(state, open.getFirst())) return;
+        undoRivalsOf(state, open);
+        int next = (int) (state.speculatedHeight() - state.height());
+        if (next >= open.size() || open.get(next).height() <= finalHeight) return;
+        ExecutedBlock executed = state.speculate(open.get(next));
+        if (executed == null) return;
+        listeners.forEach(listener -> listener.speculated(executed));
+        if (next + 1 < open.size()) wake();
+    }
+}
