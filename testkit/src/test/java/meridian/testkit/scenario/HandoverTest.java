@@ -52,10 +52,21 @@ class HandoverTest {
     @Test
     void aSwapAddsThreeTripsToTheLongestWait() {
         Duration ended = await(HandoverTest::proposesAnAct).at();
-        Duration proposed = await(HandoverTest::proposesInEpoch2).at();
+        Sent proposed = await(HandoverTest::proposesInEpoch2);
         consortium.runFor(ofMillis(600));
 
-        assertEquals(3, proposed.minus(ended).dividedBy(TRIP));
+        // One member's syncs can add up to a trip, so the trips are told apart by the COMMITs that end the third.
+        List<Sent> endings = sent.stream()
+                .filter(each -> each.message() instanceof Committed(var commit)
+                        && commit.statement().endsEpoch())
+                .toList();
+        Sent own = endings.stream()
+                .filter(each -> each.machine().equals(proposed.machine()))
+                .findFirst()
+                .orElseThrow();
+        assertEquals(3, endings.getFirst().at().minus(ended).dividedBy(TRIP));
+        assertEquals(0, proposed.at().minus(endings.getFirst().at()).dividedBy(TRIP));
+        assertTrue(proposed.at().minus(own.at()).compareTo(TRIP.dividedBy(100)) < 0, "not with its own COMMIT");
         Duration calm = longestWait(ended.minusMillis(500), ended.minusMillis(100));
         Duration added =
                 longestWait(ended.minusMillis(100), ended.plusMillis(300)).minus(calm);
