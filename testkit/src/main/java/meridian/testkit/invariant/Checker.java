@@ -1,5 +1,6 @@
 package meridian.testkit.invariant;
 
+import meridian.protocol.message.Finding;
 import static meridian.testkit.invariant.Promise.NO_HONEST_OFFENCE;
 import static meridian.testkit.invariant.Promise.ONE_ORDER;
 
@@ -132,6 +133,7 @@ public final class Checker implements Wiretap {
     @Override
     public void sent(String machine, Message message) {
         sightings.note(message);
+        if (message instanceof ClientMessage.Reply reply && trusts(machine)) requireProven(machine, reply);
         if (message instanceof Proposal proposal && proposal.header().epoch() == epochs.lastKey() + 1)
             proposedAhead.add(proposal.signed());
         List<Signed<?>> fresh = new ArrayList<>(0);
@@ -145,6 +147,17 @@ public final class Checker implements Wiretap {
         // A message may carry both a vote and what justifies it, in either order.
         fresh.forEach(this::count);
         fresh.forEach(signed -> judge(machine, signed));
+    }
+
+    /// A gateway would drop a proof of the wrong state and ask another node, so nothing else would notice.
+    private static void requireProven(String node, ClientMessage.Reply reply) {
+        Commit commit = reply.anchor().commit();
+        boolean holds = switch (reply.finding()) {
+            case Finding.Balance(var proofs) -> proofs.stream().allMatch(proof -> proof.isIn(commit));
+            case Finding.Head(var proof) -> proof.isIn(commit);
+            default -> true;
+        };
+        Promise.READS_NEVER_GO_BACK.require(holds, () -> node + " answered from another state than " + commit);
     }
 
     /// A liar's signature may first appear in the certificate that ends an epoch.
