@@ -1,5 +1,9 @@
 package meridian.testkit.ledger;
 
+import meridian.protocol.proof.AccountProof;
+import meridian.protocol.operation.AccountId;
+import java.util.SplittableRandom;
+import java.util.ArrayList;
 import com.google.auto.service.AutoService;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -37,6 +41,11 @@ public final class LedgerBench implements Subcommand {
     private static final int SMALL_BLOCK = 250;
     private static final int MAX_BLOCK = Limits.BLOCK_BYTES / Operations.TRANSFER_BYTES;
     private static final int MAX_BLOCKS = 6_000;
+    /// As many as are not final at 60,000 transfers a second across four sites.
+    private static final int BLOCKS_AHEAD = 6;
+
+    private static final int PROOFS = 20_000;
+    private static final int UNDOS = 9;
     private static final int OPENING_BLOCKS = 1_200;
     private static final Parallel CORES = ((Parallel) SharedWork::run)
             .helpedBy(Executors.newSingleThreadExecutor(
@@ -67,7 +76,14 @@ public final class LedgerBench implements Subcommand {
         var blocks = new BenchBlocks(accounts, numbering, skew);
         Workbench bench = open(blocks.balances());
         Ledger ledger = bench.ledger();
-        for (int size : sizes) time("execute", bench, transfers(blocks, bench, size), ledger::execute);
+        for (int size : sizes) {
+            time("execute", bench, transfers(blocks, bench, size), ledger::execute);
+            time("speculate", bench, transfers(blocks, bench, size), block -> {
+                ledger.speculate(block);
+                return ledger.execute(block);
+            });
+            timeAhead(bench, blocks.transfers(bench, BLOCKS_AHEAD, size));
+        }
         time("open accounts", bench, blocks.opens(bench, OPENING_BLOCKS, SMALL_BLOCK), ledger::execute);
         ledger.snapshot().close();
         long start = System.nanoTime();
@@ -122,6 +138,48 @@ public final class LedgerBench implements Subcommand {
                 nanos.getValueAtPercentile(99) / 1e6,
                 perBlock * 1e9 / nanos.getMean(),
                 (cpuNanos() - cpuBefore) / 1e3 / operations);
+    }
+
+    /// Times proofs of the final state while the ledger is ahead of it, and going back there.
+    private static void timeAhead(Workbench bench, List<List<Batch>> blocks) {
+        Ledger ledger = bench.ledger();
+        bench.execute(List.of()); // An empty block has a root.
+        var chain = new ArrayList<>(List.of(next(bench, blocks.getFirst())));
+        for (List<Batch> batches : blocks.subList(1, blocks.size())) {
+            Block parent = chain.getLast();
+            long timeMs = next(bench, batches).header().timeMillis();
+            chain.add(Block.of(parent.header().epoch(), 1, parent.height() + 1, parent.hash(), timeMs, batches, List.of()));
+        }
+        double levelMicros = proofMicros(ledger);
+        var undoNanos = new Histogram(3);
+        for (int i = 0; i < UNDOS; i++) {
+            chain.forEach(ledger::speculate);
+            long start = System.nanoTime();
+            ledger.undoRivalsOf(List.of(bench.block(List.of(), List.of())));
+            undoNanos.recordValue(System.nanoTime() - start);
+        }
+        chain.forEach(ledger::speculate);
+        report(
+                "%d blocks ahead: a proof takes %.1f us instead of %.1f, and undoing them %.2f ms",
+                ledger.speculatedHeight() - ledger.height(),
+                proofMicros(ledger),
+                levelMicros,
+                undoNanos.getValueAtPercentile(50) / 1e6);
+        chain.forEach(ledger::execute);
+    }
+
+    private static double proofMicros(Ledger ledger) {
+        var random = new SplittableRandom(1);
+        long numbers = ledger.summary().accounts().leaves();
+        var nanos = new Histogram(3);
+        for (int i = 0; i < PROOFS; i++) {
+            var account = new AccountId(0, random.nextLong(numbers));
+            long start = System.nanoTime();
+            AccountProof proof = ledger.proveAccount(account);
+            nanos.recordValue(System.nanoTime() - start);
+            if (!proof.isIn(ledger.commit())) throw new CommandFailure("the proof of " + account + " does not hold");
+        }
+        return nanos.getValueAtPercentile(50) / 1e3;
     }
 
     /// Ledger time passes as at 60,000 transfers a second, or for large blocks as near the ledger's limit.
