@@ -1,6 +1,5 @@
 package meridian.testkit.invariant;
 
-import meridian.protocol.message.Finding;
 import static meridian.testkit.invariant.Promise.NO_HONEST_OFFENCE;
 import static meridian.testkit.invariant.Promise.ONE_ORDER;
 
@@ -20,6 +19,7 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.Finding;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;

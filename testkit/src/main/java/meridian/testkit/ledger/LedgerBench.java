@@ -1,14 +1,12 @@
 package meridian.testkit.ledger;
 
-import meridian.protocol.proof.AccountProof;
-import meridian.protocol.operation.AccountId;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import com.google.auto.service.AutoService;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import meridian.cli.CommandFailure;
@@ -19,8 +17,10 @@ import meridian.node.platform.SharedWork;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.proof.AccountProof;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
 import meridian.replica.ledger.ExecutedBlock;
@@ -148,7 +148,8 @@ public final class LedgerBench implements Subcommand {
         for (List<Batch> batches : blocks.subList(1, blocks.size())) {
             Block parent = chain.getLast();
             long timeMs = next(bench, batches).header().timeMillis();
-            chain.add(Block.of(parent.header().epoch(), 1, parent.height() + 1, parent.hash(), timeMs, batches, List.of()));
+            chain.add(Block.of(
+                    parent.header().epoch(), 1, parent.height() + 1, parent.hash(), timeMs, batches, List.of()));
         }
         double levelMicros = proofMicros(ledger);
         var undoNanos = new Histogram(3);
