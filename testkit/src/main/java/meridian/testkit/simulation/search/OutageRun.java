@@ -88,6 +88,7 @@ final class OutageRun {
         if (dice.nextBoolean()) leaver.pause();
         else leaver.cutPower();
         consortium.await("a swap is proposed", () -> isActProposed);
+        if (dice.nextBoolean()) holdUpBlockLogs();
         consortium.runFor(consortium
                 .network()
                 .weather()
@@ -98,6 +99,11 @@ final class OutageRun {
         failEverywhere();
         if (old.faults() > 1 && dice.chance(0.2)) returnWithOneLate(leaver);
         else returnWithTheFewest(old);
+    }
+
+    /// The signing records are then all that has the epoch's end.
+    private void holdUpBlockLogs() {
+        consortium.nodes().stream().filter(Host::isUp).forEach(node -> node.holdUp("storage", dice.millis(10, 300)));
     }
 
     /// The late one is the newcomer, if there is one by now.
