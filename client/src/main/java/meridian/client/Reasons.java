@@ -20,7 +20,7 @@ public final class Reasons {
     /// Pending: the ledger goes on, but for seconds has taken nothing of this bank's.
     public static final String CHAIN_STUCK = "chain_stuck";
 
-    /// Pending: this gateway cannot reach the one that writes, and has no quorum with which to take over.
+    /// Pending: the writer may have the id, and this gateway can neither reach it nor take over.
     public static final String NOT_THE_WRITER = "not_the_writer";
 
     /// Pending: this gateway was closed, lost its disk, or halted on proof of a fork.

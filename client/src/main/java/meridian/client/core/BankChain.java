@@ -52,6 +52,7 @@ final class BankChain {
     private Marker marker;
     private @Nullable Certificate<Commit> voucher;
     private long knownLength;
+    private long longestHeld;
     private boolean headSeen;
     private ChainHead shownHead = ChainHead.EMPTY;
     private int unindexedOperations;
@@ -100,6 +101,11 @@ final class BankChain {
         return headSeen && knownLength() - length() <= TAIL_BATCHES;
     }
 
+    /// Whether the index has all that this gateway ever had of the chain, and little is known to be missing.
+    boolean isIndexed() {
+        return isNearlyCurrent() && length() >= longestHeld && unindexedOperations == 0;
+    }
+
     int unindexedOperations() {
         return unindexedOperations;
     }
@@ -131,6 +137,7 @@ final class BankChain {
     /// Forgets everything, to index it again from the ledger.
     void clear() {
         generation++;
+        longestHeld = Math.max(longestHeld, length());
         pages.forget();
         marker = Marker.START;
         voucher = null;

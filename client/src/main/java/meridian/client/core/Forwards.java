@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
 import meridian.client.Lookup;
+import meridian.client.Status;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,16 @@ final class Forwards {
 
     private record Wanted(long deadlineNanos, CompletableFuture<@Nullable Lookup> future) {}
 
+    private record Sent(Submission submission, Forwarded.Entry entry) {}
+
     private final Loop loop;
     private final Floor floor;
     private final Callers callers;
     private final SequencedSet<Submission> unsent = new LinkedHashSet<>();
-    private final Map<Long, Submission> sent = new HashMap<>();
+    private final Map<Long, Sent> sent = new HashMap<>();
     private final Set<Submission> onTheLine = new HashSet<>();
     private final Map<Long, Wanted> lookups = new LinkedHashMap<>();
+    private final Forwarded forwarded = new Forwarded();
     private @Nullable Line line;
     private long nextNumber;
 
@@ -90,7 +94,13 @@ final class Forwards {
         sendMore();
     }
 
-    void expire() {
+    /// Whether the writer may hold an id of this submission that this gateway's index does not.
+    boolean mayBeKnownToWriter(Submission submission) {
+        return submission.isForwarded() || forwarded.hasAnyOf(submission.operations());
+    }
+
+    void expire(long chainHeight) {
+        forwarded.forgetThrough(chainHeight);
         unsent.removeIf(Submission::isAnswered);
         long now = loop.nanoTime();
         var late = lookups.values().stream()
@@ -106,7 +116,7 @@ final class Forwards {
             Submission next = unsent.removeFirst();
             if (next.isAnswered()) continue;
             long number = nextNumber++;
-            sent.put(number, next);
+            sent.put(number, new Sent(next, forwarded.add(next.operations())));
             onTheLine.add(next);
             next.forwarded();
             var operations = new Bytes(next.operations());
@@ -116,8 +126,14 @@ final class Forwards {
     }
 
     private void answer(Errand.Submitted submitted) {
-        Submission submission = sent.remove(submitted.number());
-        if (submission == null) return;
+        Sent call = sent.remove(submitted.number());
+        if (call == null) return;
+        Submission submission = call.submission;
+        if (submitted.runs().stream().noneMatch(run -> run.first().status() == Status.PENDING))
+            call.entry.settled(submitted.runs().stream()
+                    .mapToLong(run -> run.first().height())
+                    .max()
+                    .orElse(0));
         onTheLine.remove(submission);
         int position = 0;
         for (Errand.Run run : submitted.runs()) {

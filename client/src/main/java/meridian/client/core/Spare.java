@@ -22,8 +22,8 @@ final class Spare {
     /// More than a round trip through a member in another site, with a delayed acknowledgement.
     private static final long OVERDUE_NANOS = 60_000_000;
 
-    /// Without a quorum nobody can take over, so callers are told after this much silence.
-    private static final long UNREACHABLE_NANOS = 500_000_000;
+    /// Without a quorum nobody can take over, so callers are told once two idle probes have had no reply.
+    private static final long UNREACHABLE_NANOS = 1_200_000_000;
 
     private final Environment environment;
     private final Loop loop;
@@ -48,7 +48,6 @@ final class Spare {
     private long heardNanos;
     private long nextProbeNanos;
     private long watchedNanos;
-    private long neededNanos;
     private boolean watching;
 
     /// `readHead` shows soon whether another opening has been applied
@@ -73,8 +72,13 @@ final class Spare {
     }
 
     void forward(Submission submission) {
-        forwards.submit(submission);
-        startWatching();
+        if (isCutOff()) {
+            answerWaiting();
+            answerAlone(submission);
+        } else {
+            forwards.submit(submission);
+            startWatching();
+        }
     }
 
     /// Completes with null if it must be tried again.
@@ -93,7 +97,7 @@ final class Spare {
     }
 
     void tick() {
-        forwards.expire();
+        forwards.expire(tenure.chain().marker().height());
         review();
     }
 
@@ -185,7 +189,7 @@ final class Spare {
     private void startWatching() {
         if (watching) return;
         watching = true;
-        neededNanos = watchedNanos = nextProbeNanos = loop.nanoTime();
+        watchedNanos = nextProbeNanos = loop.nanoTime();
         probing.reset();
         // The writer may have been away and come back since the last probe.
         failover.forget();
@@ -207,9 +211,24 @@ final class Spare {
             probe();
             if (isSilent) readHead.run();
         }
-        boolean isUnreachable = now - heardNanos > UNREACHABLE_NANOS && now - neededNanos > UNREACHABLE_NANOS;
-        if (isUnreachable && !fitness.hasQuorum() && !fitness.hasJustWoken() && !tenure.isOpening())
-            tenure.writes().answerWithoutWriter();
+        if (isCutOff()) answerWaiting();
+    }
+
+    /// A gateway that has not yet seen any certificate may only be starting, so its callers wait.
+    private boolean isCutOff() {
+        return loop.nanoTime() - heardNanos > UNREACHABLE_NANOS
+                && !tenure.isOpening()
+                && certificates.height() > 0
+                && !fitness.hasQuorum()
+                && !fitness.hasJustWoken();
+    }
+
+    private void answerWaiting() {
+        tenure.writes().callers().waiting().forEach(this::answerAlone);
+    }
+
+    private void answerAlone(Submission submission) {
+        tenure.writes().answerWithoutWriter(submission, forwards.mayBeKnownToWriter(submission));
     }
 
     private boolean takeOverIfFailed() {

@@ -92,6 +92,10 @@ final class Submission implements Answers {
         return isForwarded ? deadlineNanos + FORWARDING_NANOS : deadlineNanos;
     }
 
+    boolean isForwarded() {
+        return isForwarded;
+    }
+
     void forwarded() {
         isForwarded = true;
     }

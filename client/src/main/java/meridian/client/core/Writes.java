@@ -103,11 +103,12 @@ final class Writes {
     }
 
     /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
-    void answerWithoutWriter() {
-        for (Submission submission : callers.waiting()) {
-            lookUp(submission, Denial.NOT_THE_WRITER);
-            callers.leavePending(submission, Reasons.NOT_THE_WRITER);
-        }
+    ///
+    /// @param mayBeOpen an id of it may be open or paid, though the index lacks it
+    void answerWithoutWriter(Submission submission, boolean mayBeOpen) {
+        boolean mayRefuse = !mayBeOpen && tenure.chain().isIndexed();
+        lookUp(submission, mayRefuse ? new Denial(Status.REFUSED, Reasons.NO_QUORUM) : Denial.NOT_THE_WRITER);
+        callers.leavePending(submission, Reasons.NOT_THE_WRITER);
     }
 
     private boolean isAdmitting() {

@@ -1,6 +1,7 @@
 package meridian.gateway.api;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,8 @@ final class OperatorRoutes {
     private OperatorRoutes() {}
 
     static void addTo(Api api, boolean loopback, Metrics metrics) {
-        api.routes().get("/health", Handler.immediate(_ -> health(api)));
+        api.routes().get("/health", Handler.immediate(_ -> health(api.tenants())));
+        api.routes().get("/health/{bank}", Handler.immediate(request -> healthOf(api, request.pathParameter("bank"))));
         api.routes()
                 .get(
                         "/openapi.yaml",
@@ -35,11 +37,21 @@ final class OperatorRoutes {
                         status(call.tenant(), call.gateway().status())));
     }
 
-    /// Green only if every bank here can pay. The code is the first bank's problem, and the message has them all.
-    private static Response health(Api api) {
+    /// For a load balancer, which must not drop a process for all its banks because one cannot pay.
+    private static Response healthOf(Api api, String bank) {
+        var named = api.tenants().stream()
+                .filter(tenant -> tenant.name().equals(bank))
+                .toList();
+        if (named.isEmpty()) throw new HttpError(404, "unknown_bank", "this process serves no such bank");
+        return health(named);
+    }
+
+    /// Green only if every one of these banks can pay. The code is the first bank's problem, and the message has them
+    /// all.
+    private static Response health(Collection<Tenant> tenants) {
         var codes = new ArrayList<String>();
         var messages = new ArrayList<String>();
-        for (Tenant tenant : api.tenants()) {
+        for (Tenant tenant : tenants) {
             GatewayStatus status = tenant.gateway().status();
             if (status.canPay()) continue;
             codes.add(status.problem());

@@ -379,6 +379,16 @@ paths:
       responses:
         "200": { description: Each bank can pay through it. }
         "503": { $ref: "#/components/responses/Error" }
+  /health/{bank}:
+    get:
+      operationId: getBankHealth
+      summary: Whether one bank can pay through this process, for a load balancer
+      security: []
+      parameters:
+        - { name: bank, in: path, required: true, schema: { type: string } }
+      responses:
+        "200": { description: The bank can pay through it. }
+        default: { $ref: "#/components/responses/Error" }
   /metrics:
     get:
       operationId: getMetrics

@@ -31,6 +31,9 @@ final class BankRecord {
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
+        /// Whether its gateway has died since, and may have forwarded it first.
+        boolean isForgotten;
+
         Attempt(String gateway, BooleanSupplier mustLook, Operation operation) {
             this.gateway = gateway;
             this.mustLook = mustLook;
@@ -63,6 +66,13 @@ final class BankRecord {
                         .anyMatch(each -> !each.ruledOut && each.operation.equals(operation)),
                 () -> placement + " is on the ledger, though every attempt at it was turned down");
         requireNotGivenUp(operation.id());
+    }
+
+    void forgotten(String gateway) {
+        attempts.values().stream()
+                .flatMap(List::stream)
+                .filter(attempt -> attempt.gateway.equals(gateway))
+                .forEach(attempt -> attempt.isForgotten = true);
     }
 
     void gaveUp(UUID id) {
@@ -116,7 +126,8 @@ final class BankRecord {
     private void refused(Attempt attempt) {
         List<Attempt> all = attemptsAt(attempt.operation.id());
         all.subList(0, all.indexOf(attempt) + 1).stream()
-                .filter(earlier -> earlier.gateway.equals(attempt.gateway))
+                .filter(earlier ->
+                        earlier.gateway.equals(attempt.gateway) && (!earlier.isForgotten || earlier.equals(attempt)))
                 .forEach(earlier -> earlier.ruledOut = true);
         Placement placement = placed.get(attempt.operation.id());
         REFUSED_NEVER_APPLIES.require(

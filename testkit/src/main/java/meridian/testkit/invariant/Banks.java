@@ -59,6 +59,12 @@ public final class Banks {
         };
     }
 
+    /// One of a bank's several gateways has died. What it forwarded lives on in another, where its next life may not
+    /// see.
+    public void forgot(int bank, String gateway) {
+        recordOf(bank).forgotten(gateway);
+    }
+
     /// A caller who follows the manual drops this id, and may pay under another.
     public void gaveUp(int bank, UUID id) {
         if (isPromised(bank)) recordOf(bank).gaveUp(id);

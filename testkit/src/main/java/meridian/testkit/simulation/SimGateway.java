@@ -56,6 +56,7 @@ public final class SimGateway extends Host {
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
+    private boolean mayHaveForwarded;
     private int takeovers;
     private long pausedNanos;
     private long wokenNanos = -1;
@@ -229,6 +230,8 @@ public final class SimGateway extends Host {
                 new CurrentConnections(),
                 index,
                 machine.dice().fork());
+        if (mayHaveForwarded) world.checker().banks().forgot(bank, name());
+        mayHaveForwarded = spare;
         keyInUse = keyOnDisk;
         core = new Gateway(environment, founding.keyring.signerOf(keyInUse), listenerFor(life));
         core.start();
@@ -265,6 +268,7 @@ public final class SimGateway extends Host {
             public void stateChanged(GatewayState state) {
                 note("is " + state);
                 if (state == GatewayState.WRITING) takeovers++;
+                mayHaveForwarded |= state == GatewayState.SPARE || state == GatewayState.SUPERSEDED;
             }
 
             @Override

@@ -56,7 +56,7 @@ final class Sample {
         rows.add(new Row(30, 0, 5, Status.APPLIED));
         write(1, Call.SEND, applied(0, 3, 10));
         write(10, Call.SEND, Span.open(3, 1, Status.REFUSED));
-        events.add(new Event.Outage(19 * SECOND, 3 * SECOND, List.of(0), true));
+        events.add(new Event.Outage(19 * SECOND, 3 * SECOND, List.of(0)));
         events.add(new Event.Excuse(20 * SECOND, 3 * SECOND, List.of(0)));
         write(22, Call.SEND, applied(4, 1, 20));
         events.add(new Event.Cheat(23 * SECOND, "core-1"));

@@ -234,13 +234,10 @@ class VerdictTest {
     }
 
     @Test
-    void aSpareMayLeaveAWritePendingOnlyIfNoMemberIsLeftToReachTheWriter() throws IOException {
+    void aSpareThatLeavesANewWritePendingWithoutAQuorumIsFound() throws IOException {
         run.events.add(new Event.SecondGateway(0, 0));
         run.write(12, Call.SEND, new Span(6, 1, Status.PENDING, "not_the_writer", 0, 0, false));
         assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
-        run.forget(19);
-        run.events.add(new Event.Outage(19 * SECOND, 3 * SECOND, List.of(0), false));
-        assertBreaks();
     }
 
     @Test

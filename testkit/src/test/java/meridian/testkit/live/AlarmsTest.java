@@ -47,6 +47,9 @@ class AlarmsTest {
             expected.forEach(alarm -> assertTrue(status.contains(alarm), status));
             assertFalse(status.contains("B03 cannot pay"), status);
             assertEquals(503, cluster.get("B03", "/health").code());
+            assertEquals(503, cluster.get("B03", "/health/B01").code());
+            assertEquals(200, cluster.get("B03", "/health/B03").code());
+            assertEquals(404, cluster.get("B03", "/health/B99").code());
             assertEquals("true", cluster.get("B03", "/v1/status").text("can_pay"));
 
             var restarted = cluster.run("up");

@@ -158,6 +158,28 @@ class FailoverTest {
     }
 
     @Test
+    void aSpareThatIsCutOffRefusesAllButWhatItKnowsToBeOpenOrPaid() {
+        Operation old = transfer(1);
+        send(spare, old);
+        consortium.runFor(ofSeconds(2));
+        consortium.network().drop(envelope -> envelope.isTo(spare) && envelope.carries(ClientMessage.Reply.class));
+        Operation unindexed = transfer(1);
+        send(spare, unindexed);
+        consortium.network().drop(envelope -> envelope.carries(ClientMessage.Submit.class));
+        Operation open = transfer(1);
+        await(spare.submit(open, null, ofMillis(100)));
+        consortium.network().isolate(List.of(spare));
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(Answer.uncertified(Status.REFUSED, Reasons.NO_QUORUM), send(spare, transfer(1)));
+        assertEquals(
+                List.of(Status.APPLIED, Status.PENDING, Status.PENDING),
+                Stream.of(old, unindexed, open)
+                        .map(each -> send(spare, each).status())
+                        .toList());
+    }
+
+    @Test
     void aMemberThatSendsOldLettersAgainPaysNothingThatWasRefused() {
         var letters = new ArrayList<Message>();
         var taking = consortium.network().alter(envelope -> {

@@ -44,7 +44,7 @@ final class OutsideFaults {
                 .sorted()
                 .toList();
         var events = new ArrayList<Event>();
-        var outage = new Event.Outage(0, 0, List.of(), false);
+        var outage = new Event.Outage(0, 0, List.of());
         for (int i = 1; i < changesMs.size(); i++) {
             long fromMs = changesMs.get(i - 1);
             long toMs = changesMs.get(i);
@@ -52,7 +52,7 @@ final class OutsideFaults {
             List<Integer> refusing = refusing(fromMs, toMs);
             boolean goesOn = refusing.equals(outage.banks());
             if (!goesOn) events.add(outage);
-            outage = new Event.Outage(micros(toMs), goesOn ? outage.fromMicros() : micros(fromMs), refusing, false);
+            outage = new Event.Outage(micros(toMs), goesOn ? outage.fromMicros() : micros(fromMs), refusing);
         }
         events.add(outage);
         return events;

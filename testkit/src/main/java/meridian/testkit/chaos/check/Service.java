@@ -95,12 +95,7 @@ final class Service {
         if (!outage.banks().contains(write.bank())) return;
         boolean isNoticed = write.sentMicros() > outage.fromMicros() + REFUSAL_MICROS;
         for (Span span : write.answers()) {
-            // A spare with no way to its writer cannot tell a new id from one that was paid a moment ago.
-            boolean isAlone = !outage.leavesAMember()
-                    && sent.hasTwoGateways(write.bank(), write.atMicros())
-                    && span.reason().equals("not_the_writer");
-            boolean isLate =
-                    isNoticed && span.status() == Status.PENDING && !isAlone && !areCancelled(write.bank(), span);
+            boolean isLate = isNoticed && span.status() == Status.PENDING && !areCancelled(write.bank(), span);
             findings.require(
                     REFUSES_WITHOUT_QUORUM,
                     span.status() != Status.APPLIED && span.status() != Status.DECLINED && !isLate,

@@ -113,8 +113,7 @@ public final class Nemesis {
         long stopped = victims.stream()
                 .filter(victim -> committee.contains(victim.name()))
                 .count();
-        if (stopped > f)
-            recorder.add(at -> new Event.Outage(at, stoppedMicros, banksOf(_ -> true), stopped < committee.size()));
+        if (stopped > f) recorder.add(at -> new Event.Outage(at, stoppedMicros, banksOf(_ -> true)));
         levers.heal(some(victims, victims.size() - f));
         excuse(fromMicros, _ -> true);
         sleep(11_000, 12_000);

@@ -96,9 +96,7 @@ public sealed interface Event {
     record Excuse(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
     /// Throughout this period, these banks' gateways ran and certainly could not reach a quorum.
-    ///
-    /// @param leavesAMember they certainly could reach at least one member, and through it each other
-    record Outage(long atMicros, long fromMicros, List<Integer> banks, boolean leavesAMember) implements Event {}
+    record Outage(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
     /// From now on the bank's callers send to two gateways.
     record SecondGateway(long atMicros, int bank) implements Event {}
