@@ -74,7 +74,7 @@ public final class RecordTree {
     byte[] edit(int index, int offset, int length) {
         changed.add(index);
         preserve(index);
-        if (newest != null) newest.saveBytes(records, index, offset, length);
+        if (newest != null) newest.oldBytes().save(records, index, offset, length);
         return records.page(index);
     }
 
@@ -112,7 +112,7 @@ public final class RecordTree {
 
     byte[] settledCopyOf(int index) {
         byte[] copy = copyOf(index);
-        for (Savepoint savepoint : savepoints.reversed()) savepoint.revertRecords(index, index + 1, _ -> copy);
+        for (Savepoint savepoint : savepoints.reversed()) savepoint.oldBytes().revert(index, copy);
         return copy;
     }
 
@@ -173,7 +173,7 @@ public final class RecordTree {
         var view = new FrozenTree(chunking, roots, records.pinned());
         var old = new HashMap<Integer, byte[]>();
         for (Savepoint savepoint : savepoints.reversed())
-            savepoint.revertRecords(0, settled, index -> old.computeIfAbsent(index, this::copyOf));
+            savepoint.oldBytes().revertAll(index -> old.computeIfAbsent(index, this::copyOf));
         old.forEach(view::preserve);
         frozen.removeIf(FrozenTree::isReleased);
         frozen.add(view);

@@ -1,0 +1,76 @@
+package meridian.replica.ledger.tree;
+
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
+/// Pieces of records as they were before each change, in the order of the changes. Saving one only appends. They are
+/// put back newest first, so a place that changes twice is simply saved twice.
+final class OldBytes {
+    private static final int FIRST_CAPACITY = 16;
+
+    private int count;
+    private int[] records = new int[FIRST_CAPACITY];
+    /// Where each piece lies in its record.
+    private int[] offsets = new int[FIRST_CAPACITY];
+    /// Where each piece begins in [#bytes], and so where the one before it ends.
+    private int[] starts = new int[FIRST_CAPACITY + 1];
+
+    private byte[] bytes = new byte[FIRST_CAPACITY * Long.BYTES];
+
+    /// A hash table from a record to its pieces, which the first lookup builds. Each bucket has its newest piece, and
+    /// each piece the next older one of its bucket, or -1. No choice of records makes a lookup worse than a scan.
+    private int[] newestOfBucket = {-1};
+
+    private int[] older = new int[0];
+
+    void save(Pages pages, int record, int offset, int length) {
+        if (count == records.length) {
+            records = Arrays.copyOf(records, 2 * count);
+            offsets = Arrays.copyOf(offsets, 2 * count);
+            starts = Arrays.copyOf(starts, 2 * count + 1);
+        }
+        int start = starts[count];
+        if (start + length > bytes.length) bytes = Arrays.copyOf(bytes, 2 * (start + length));
+        System.arraycopy(pages.page(record), pages.offset(record) + offset, bytes, start, length);
+        records[count] = record;
+        offsets[count] = offset;
+        starts[++count] = start + length;
+    }
+
+    void restore(Pages pages) {
+        for (int piece = count - 1; piece >= 0; piece--)
+            putBack(piece, pages.page(records[piece]), pages.offset(records[piece]));
+    }
+
+    /// Takes the changes back in a copy of one record.
+    void revert(int record, byte[] copy) {
+        if (older.length != count) index();
+        for (int piece = newestOfBucket[bucketOf(record)]; piece >= 0; piece = older[piece]) {
+            if (records[piece] == record) putBack(piece, copy, 0);
+        }
+    }
+
+    /// Takes the changes back in a copy of each record that has any.
+    void revertAll(IntFunction<byte[]> copyOf) {
+        for (int piece = count - 1; piece >= 0; piece--) putBack(piece, copyOf.apply(records[piece]), 0);
+    }
+
+    private void index() {
+        newestOfBucket = new int[Integer.highestOneBit(count)];
+        Arrays.fill(newestOfBucket, -1);
+        older = new int[count];
+        for (int piece = 0; piece < count; piece++) {
+            int bucket = bucketOf(records[piece]);
+            older[piece] = newestOfBucket[bucket];
+            newestOfBucket[bucket] = piece;
+        }
+    }
+
+    private int bucketOf(int record) {
+        return record & (newestOfBucket.length - 1);
+    }
+
+    private void putBack(int piece, byte[] target, int recordAt) {
+        System.arraycopy(bytes, starts[piece], target, recordAt + offsets[piece], starts[piece + 1] - starts[piece]);
+    }
+}
