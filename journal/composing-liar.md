@@ -68,3 +68,10 @@ sent in any order, are the next thing to add.
 
 A mutant that ignores waste was not caught in a minute of seeds, and is not in the script: a turn ends before 24 MiB a second reach the
 bound on the log. The largest log in 1,000 seeds was 3.4 MiB. So `BOUNDED_GROWTH` has never been seen to fail.
+
+## The other mutants
+
+Ten of the 23 older mutants no longer fitted the code, and now do. `no-finalize-after-nullify` fitted but changed nothing, because
+the voter repeats the guard's check, so it now removes both. Of the 26, 18 were seen to be caught on the code with turns. `lead-once-a-view` and
+`voters-check-the-start` were not caught in searches of one to three minutes on shared cores. These six fit but have not been run again:
+`one-vote-a-seat`, `fence`, `ceremony-keeps-what-was-decided`, `crowding-must-ease`, `key-in-force` and `overdraft-check`.
