@@ -84,8 +84,9 @@ handover from any source certifies them. The window ends with the first sync aft
 | Killed at a conviction | The cheat lost its seat after 10.3 s, with the standby held back likewise. The release took 29 and 32 s. The simulator's longest is 1.2 s |
 | One member never starts | Replaced after 66.7 s |
 
-**A slow starter** is known by a gap in ledger time, not by the judge's own restart. Otherwise a rolling restart would
-make each judge in turn excuse a dead member. "If the quorum does not suffer" became: the rest could lose one more.
+**A slow starter** is excused by a judge that restarted across a gap in ledger time. By its restart alone, a rolling
+restart would make each judge in turn excuse a dead member. We first went by the gap alone, and `CheatingTest` showed that
+a member which died during a partition then kept its seat for a minute. "If the quorum does not suffer" became: the rest could lose one more.
 
 ## Two rules that were checked again
 

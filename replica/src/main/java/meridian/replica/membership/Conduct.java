@@ -89,9 +89,8 @@ final class Conduct {
         return own.leadNanos(signedHeight, nowNanos);
     }
 
-    /// The ledger has resumed at this height. A further outage gives no more time to a member that never came back.
+    /// The ledger has resumed at this height.
     void resumedAt(long height) {
-        if (resumedHeight != 0) return;
         resumedHeight = height;
         startingNanos = 0;
     }

@@ -33,14 +33,16 @@ final class MemberWatch {
     private final SigningDomain domain;
     private final String self;
     private final long maxStepNanos;
-    private final OwnResults own = new OwnResults();
+    private final OwnResults own;
     private volatile SortedMap<String, Conduct> others = Collections.emptySortedMap();
     private volatile SortedMap<String, Long> lagMillis = Collections.emptySortedMap();
     private long lookedNanos;
     private boolean isAtEase;
 
     /// @param maxStep the most that one look may count; a longer gap is this node's own pause
-    MemberWatch(SigningDomain domain, String self, Duration maxStep) {
+    /// @param startedMillis when this process started, by its wall clock
+    MemberWatch(SigningDomain domain, String self, Duration maxStep, long startedMillis) {
+        this.own = new OwnResults(startedMillis);
         this.domain = domain;
         this.self = self;
         this.maxStepNanos = maxStep.toNanos();

@@ -82,7 +82,7 @@ public final class Membership implements Part {
         this.self = self;
         this.identity = identity;
         this.keys = keys;
-        this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2));
+        this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.wallMillis());
         this.planner = new SwapPlanner(domain);
     }
 

@@ -19,17 +19,24 @@ final class OwnResults {
     private final NavigableMap<Long, Reached> byHeight = new TreeMap<>();
 
     private final ArrayDeque<Reached> arriving = new ArrayDeque<>();
+    private final long startedMillis;
     private int usualBlockBytes;
     private @Nullable Commit last;
     private long resumedHeight;
 
-    /// Looks for outages. The ledger's own time shows them, so a node that only restarted by itself sees none. May be
-    /// called from any thread.
+    OwnResults(long startedMillis) {
+        this.startedMillis = startedMillis;
+    }
+
+    /// Looks for an outage that took this node down too: a gap in ledger time that began before this process did. A
+    /// node that restarted by itself sees no gap, and after a partition nobody has to start. May be called from any
+    /// thread.
     synchronized void follow(Commit commit) {
-        boolean isNext = last != null && last.height() > 0 && commit.height() == last.height() + 1;
-        if (last != null && isNext && commit.timeMillis() - last.timeMillis() >= OUTAGE_MILLIS)
-            resumedHeight = commit.height();
+        Commit before = last;
         last = commit;
+        if (before == null || before.height() == 0 || commit.height() != before.height() + 1) return;
+        if (before.timeMillis() < startedMillis && commit.timeMillis() - before.timeMillis() >= OUTAGE_MILLIS)
+            resumedHeight = commit.height();
     }
 
     /// The first height after an outage that has ended since the last call, or zero.

@@ -17,13 +17,14 @@ class MemberWatchTest {
     private static final Duration STEP = Duration.ofMillis(200);
     private static final int SMALL_BLOCK = 20 << 10;
     private static final int LARGE_BLOCK = 1 << 20;
+    private static final long STARTED_MILLIS = 1000;
     private static final int LATE = 3;
     private static final int FAR_BEHIND = 15;
     private static final int IDLE = 1000;
     private static final int DEAD = Integer.MAX_VALUE;
 
     private final Consortium consortium = new Consortium(1);
-    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP);
+    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP, STARTED_MILLIS);
     private final List<Commit> commits = new ArrayList<>();
     private long lostMillis;
     private int lastSigner = 6;
@@ -51,12 +52,19 @@ class MemberWatchTest {
     }
 
     @Test
-    void afterAnOutageAMemberHasAMinuteToStartAndAnotherOutageGivesItNoMore() {
+    void afterAnOutageAMemberHasAMinuteToStartAndALaterStopGivesItNoMore() {
         haveAnOutage();
         assertEquals(List.of(), run(30, SMALL_BLOCK, DEAD));
         lostMillis += 5000;
         assertEquals(List.of(), run(29, SMALL_BLOCK, DEAD));
         assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(2, SMALL_BLOCK, DEAD));
+    }
+
+    @Test
+    void aStopThatThisMemberLivedThroughGivesNobodyTimeToStart() {
+        lostMillis = STARTED_MILLIS;
+        haveAnOutage();
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(7, SMALL_BLOCK, DEAD));
     }
 
     @Test
