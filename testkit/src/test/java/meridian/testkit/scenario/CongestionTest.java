@@ -1,5 +1,10 @@
 package meridian.testkit.scenario;
 
+import java.util.function.UnaryOperator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -40,17 +45,27 @@ import org.junit.jupiter.api.Test;
 
 /// One bank keeps over a megabyte in flight, which excuses much but not everything. COMMITs travel slowly
 /// here, so that a modest rate is enough.
+@ParameterizedClass(name = "turns: {0}")
+@ValueSource(booleans = {true, false})
 class CongestionTest {
     private static final Duration COMMIT_DELAY = ofMillis(250);
     private static final int BATCH_TRANSFERS = 1000;
     private static final int WAITING_BATCHES = 24;
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
 
-    private final Consortium consortium =
-            Simulation.withSeed(1).sites(4).banks(3).tuned(Tuning::withoutTurns).start();
-    private final SimNode leader = consortium.leader();
-    private final RogueGateway giant = consortium.turnRogue(consortium.bank(2));
-    private ChainHead head = consortium.chain().headOf(giant.bank());
+    private final boolean turns;
+    private final Consortium consortium;
+    private final SimNode leader;
+    private final RogueGateway giant;
+    private ChainHead head;
+
+    CongestionTest(boolean turns) {
+        this.turns = turns;
+        consortium = Simulation.withSeed(1).sites(4).banks(3).tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns).start();
+        leader = consortium.leader();
+        giant = consortium.turnRogue(consortium.bank(2));
+        head = consortium.chain().headOf(giant.bank());
+    }
 
     @Test
     void anHonestLeaderIsKeptAndStillServesASmallBankAtOnce() {
@@ -118,7 +133,8 @@ class CongestionTest {
     void aLeaderThatPadsItsBlocksWithOldBatchesIsLeft() {
         var padder = new Padder();
         leader.corrupt(padder);
-        consortium.runFor(ofSeconds(2));
+// It never hands over, so with turns it must begin to pad before it is left for overstaying.
+consortium.runFor(ofSeconds(turns ? 1 : 2));
         assertEquals(1, consortium.view());
 
         padder.padding = Stream.generate(this::nextBatch).limit(4).toList();

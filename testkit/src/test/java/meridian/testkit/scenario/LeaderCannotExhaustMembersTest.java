@@ -1,5 +1,8 @@
 package meridian.testkit.scenario;
 
+import java.util.function.UnaryOperator;
+
+import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -33,11 +36,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A lying leader can fill neither the members' heaps nor their disks.
+@ParameterizedClass(name = "turns: {0}")
+@ValueSource(booleans = {true, false})
 class LeaderCannotExhaustMembersTest {
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(4).banks(2).tuned(Tuning::withoutTurns).start();
-    private final SimNode liar = consortium.leader();
-    private final SimNode honest = consortium.voters().getFirst();
+    private final Consortium consortium;
+    private final SimNode liar;
+    private final SimNode honest;
+
+    LeaderCannotExhaustMembersTest(boolean turns) {
+        consortium = Simulation.withSeed(1).cores(4).banks(2).tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns).start();
+        liar = consortium.leader();
+        honest = consortium.voters().getFirst();
+    }
 
     @Test
     void aLeaderThatFillsEveryBlockWithRefusedActsIsLeftBeforeTheLogGrowsMuch() {

@@ -1,5 +1,10 @@
 package meridian.testkit.scenario;
 
+import java.util.function.UnaryOperator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -38,14 +43,16 @@ import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
 
 /// Leaders that do harm without signing anything that proves it.
+@ParameterizedClass(name = "turns: {0}")
+@ValueSource(booleans = {true, false})
 class LyingLeaderTest {
-    private final Consortium consortium = Simulation.withSeed(1)
-            .cores(7)
-            .sites(4)
-            .banks(3)
-            .tuned(Tuning::withoutTurns)
-            .start();
-    private final SimNode liar = consortium.leader();
+    private final Consortium consortium;
+    private final SimNode liar;
+
+    LyingLeaderTest(boolean turns) {
+        consortium = Simulation.withSeed(1).cores(7).sites(4).banks(3).tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns).start();
+        liar = consortium.leader();
+    }
 
     @Test
     void aLeaderThatRationsOneBankIsLeft() {
