@@ -1,5 +1,7 @@
 # How soon to give up on a leader
 
+This is how the first release decided. [turns.md](turns.md) has what replaced it.
+
 ## The problem
 
 The longest wait in a failure is the time to notice it, two trips to change the view, and the usual 60 ms. Noticing early

@@ -1,10 +1,5 @@
 package meridian.testkit.scenario;
 
-import java.util.function.UnaryOperator;
-
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -18,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
@@ -42,6 +38,8 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// One bank keeps over a megabyte in flight, which excuses much but not everything. COMMITs travel slowly
 /// here, so that a modest rate is enough.
@@ -61,7 +59,11 @@ class CongestionTest {
 
     CongestionTest(boolean turns) {
         this.turns = turns;
-        consortium = Simulation.withSeed(1).sites(4).banks(3).tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns).start();
+        consortium = Simulation.withSeed(1)
+                .sites(4)
+                .banks(3)
+                .tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns)
+                .start();
         leader = consortium.leader();
         giant = consortium.turnRogue(consortium.bank(2));
         head = consortium.chain().headOf(giant.bank());
@@ -133,8 +135,8 @@ class CongestionTest {
     void aLeaderThatPadsItsBlocksWithOldBatchesIsLeft() {
         var padder = new Padder();
         leader.corrupt(padder);
-// It never hands over, so with turns it must begin to pad before it is left for overstaying.
-consortium.runFor(ofSeconds(turns ? 1 : 2));
+        // It never hands over, so with turns it must begin to pad before it is left for overstaying.
+        consortium.runFor(ofSeconds(turns ? 1 : 2));
         assertEquals(1, consortium.view());
 
         padder.padding = Stream.generate(this::nextBatch).limit(4).toList();

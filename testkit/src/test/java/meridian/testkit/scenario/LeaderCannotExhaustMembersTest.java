@@ -1,8 +1,5 @@
 package meridian.testkit.scenario;
 
-import java.util.function.UnaryOperator;
-
-import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -14,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Descent;
@@ -32,6 +30,7 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,7 +43,11 @@ class LeaderCannotExhaustMembersTest {
     private final SimNode honest;
 
     LeaderCannotExhaustMembersTest(boolean turns) {
-        consortium = Simulation.withSeed(1).cores(4).banks(2).tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns).start();
+        consortium = Simulation.withSeed(1)
+                .cores(4)
+                .banks(2)
+                .tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns)
+                .start();
         liar = consortium.leader();
         honest = consortium.voters().getFirst();
     }

@@ -1,10 +1,5 @@
 package meridian.testkit.scenario;
 
-import java.util.function.UnaryOperator;
-
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedClass;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -19,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
@@ -41,6 +37,8 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Leaders that do harm without signing anything that proves it.
 @ParameterizedClass(name = "turns: {0}")
@@ -50,7 +48,12 @@ class LyingLeaderTest {
     private final SimNode liar;
 
     LyingLeaderTest(boolean turns) {
-        consortium = Simulation.withSeed(1).cores(7).sites(4).banks(3).tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns).start();
+        consortium = Simulation.withSeed(1)
+                .cores(7)
+                .sites(4)
+                .banks(3)
+                .tuned(turns ? UnaryOperator.identity() : Tuning::withoutTurns)
+                .start();
         liar = consortium.leader();
     }
 

@@ -42,6 +42,9 @@ class SigningAndRestartTest {
         consortium.await("its NULLIFY", () -> signed.stream().anyMatch(Nullify.class::isInstance));
         doubts.end();
         consortium.runFor(ofMillis(300));
+        // Its witness may pass on a vote from before the NULLIFY, which is no new signature.
+        List<Statement> earlierVotes =
+                signed.stream().takeWhile(said -> !(said instanceof Nullify)).toList();
         signed.clear();
 
         notarizations.end();
@@ -50,6 +53,7 @@ class SigningAndRestartTest {
         consortium.runFor(ofSeconds(2));
 
         assertEquals(1, consortium.view());
+        signed.removeAll(earlierVotes);
         assertFalse(signed.stream().anyMatch(said -> said instanceof Vote vote && vote.height() > lockHeight(signed)));
         consortium.leader().kill();
         assertServes(consortium);
