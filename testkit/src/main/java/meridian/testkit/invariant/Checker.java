@@ -36,6 +36,7 @@ import meridian.testkit.simulation.network.Wiretap;
 public final class Checker implements Wiretap {
     private final SigningDomain domain;
     private final Sightings sightings = new Sightings();
+    private final ServedState servedState;
     private final Chain chain;
     private final Banks banks = new Banks(this);
     private final TreeMap<Long, Epoch> epochs = new TreeMap<>();
@@ -54,6 +55,7 @@ public final class Checker implements Wiretap {
     /// Starts from a ledger at height 0, which becomes the checker's own.
     public Checker(SigningDomain domain, Ledger ledger, Map<AccountId, Long> opening) {
         this.domain = domain;
+        this.servedState = new ServedState(domain);
         this.chain = new Chain(domain, ledger, opening, banks::executed);
         begin(chain.roster().committee());
     }
@@ -133,7 +135,7 @@ public final class Checker implements Wiretap {
     @Override
     public void sent(String machine, Message message) {
         sightings.note(message);
-        if (message instanceof ClientMessage.Reply reply && trusts(machine)) requireProven(machine, reply);
+        if (trusts(machine)) servedState.check(machine, message);
         if (message instanceof Proposal proposal && proposal.header().epoch() == epochs.lastKey() + 1)
             proposedAhead.add(proposal.signed());
         List<Signed<?>> fresh = new ArrayList<>(0);
@@ -147,17 +149,6 @@ public final class Checker implements Wiretap {
         // A message may carry both a vote and what justifies it, in either order.
         fresh.forEach(this::count);
         fresh.forEach(signed -> judge(machine, signed));
-    }
-
-    /// A gateway would drop a proof of the wrong state and ask another node, so nothing else would notice.
-    private static void requireProven(String node, ClientMessage.Reply reply) {
-        Commit commit = reply.anchor().commit();
-        boolean holds = switch (reply.finding()) {
-            case Finding.Balance(var proofs) -> proofs.stream().allMatch(proof -> proof.isIn(commit));
-            case Finding.Head(var proof) -> proof.isIn(commit);
-            default -> true;
-        };
-        Promise.READS_NEVER_GO_BACK.require(holds, () -> node + " answered from another state than " + commit);
     }
 
     /// A liar's signature may first appear in the certificate that ends an epoch.

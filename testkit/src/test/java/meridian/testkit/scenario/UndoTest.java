@@ -12,8 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /// The checker compares every node's results and proofs meanwhile, with those of nodes that never speculate.
 class UndoTest {
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(7).standbys(1).watchers(1).banks(4).sites(4).start();
+    private final Consortium consortium = Simulation.withSeed(1)
+            .cores(7)
+            .standbys(1)
+            .watchers(1)
+            .banks(4)
+            .sites(4)
+            .start();
 
     @Test
     void membersExecuteEachBlockOnceBeforeItIsFinalAndOtherNodesNever() {
@@ -25,8 +30,9 @@ class UndoTest {
 
         consortium.runFor(ofMillis(500));
 
-        assertEquals(consortium.height() - height, member.speculatedBlocks() - before, 10.0);
-        assertTrue(consortium.height() - height > 30);
+        long certified = consortium.height() - height;
+        assertTrue(certified > 30);
+        assertTrue(Math.abs(member.speculatedBlocks() - before - certified) <= 10, "but for those in flight");
         assertEquals(0, member.undoneBlocks());
         assertEquals(0, consortium.node("standby-1").speculatedBlocks());
         assertEquals(0, consortium.node("watcher-1").speculatedBlocks());
