@@ -19,7 +19,6 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.Finding;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
