@@ -82,7 +82,7 @@ handover from any source certifies them. The window ends with the first sync aft
 | Five of the new committee, killed as the swap was logged, or as a member entered the epoch | Service after 12.2 and 12.3 s. `start` held the newcomer back, as it does any standby |
 | The same with the certificate withheld | No service. `status` named who must return, and service came 5.0 s after the leaver was started |
 | Killed at a conviction | The cheat lost its seat after 10.3 s, with the standby held back likewise. The release took 29 and 32 s. The simulator's longest is 1.2 s |
-| One member never starts | Replaced after 66.7 s |
+| One member never starts | Replaced after 64.9 s |
 
 **A slow starter** is excused by a judge that restarted across a gap in ledger time. By its restart alone, a rolling
 restart would make each judge in turn excuse a dead member. We first went by the gap alone, and `CheatingTest` showed that
