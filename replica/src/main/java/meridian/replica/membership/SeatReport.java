@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import meridian.protocol.act.Complaint;
 
 /// How the committee looks from one member, for whoever is on call.
@@ -27,6 +28,8 @@ public record SeatReport(
     public Optional<String> alarm() {
         if (unfilled.isEmpty()) return Optional.empty();
         String cause = readyStandbys.isEmpty() ? "no standby is ready" : "too few members ask for it or are ready";
-        return Optional.of("the seat of " + String.join(" and ", unfilled) + " is not refilled: " + cause);
+        return Optional.of(unfilled.stream()
+                .map(member -> "the seat of " + member + " is not refilled")
+                .collect(Collectors.joining(", and ", "", ": " + cause)));
     }
 }
