@@ -37,9 +37,9 @@ kernel has no `netem`, so only CPU time meant anything. These are medians over t
 | The epoch log, and then the block log's sync of up to 200 ms of blocks | 1.3 and two syncs | 0.4 | off the path |
 | Taking the seat | 2.3 | 2.4 | 1.6 |
 
-Nearly every swap is a process's first, and the JVM links lambdas and record methods as it meets them. The wrong guesses
-were the newcomer and the gateways. Six members stay and five are a quorum, so nobody waits for the newcomer's empty pool
-or cold code. A gateway spends 0.3 to 2 ms on the handover. No key file is touched.
+Nearly every swap is a process's first, and the JVM links lambdas and record methods as it meets them. Six members stay and
+five are a quorum, so nobody waits for the newcomer's empty pool or cold code. A gateway spends 0.3 to 2 ms on the handover
+itself. No key file is touched.
 
 ## Each change by itself
 
@@ -62,6 +62,24 @@ to lead. A key that restarts with it does not lead that view, and the fence take
 
 **A COMMIT still waits for the block log.** Otherwise a restart ceremony could meet a survivor whose certified blocks span
 two epochs and are only in its signing record. The log has two trips to get there.
+
+## On separate machines it has gained nothing yet
+
+One run each on the reference deployment at 60,000/s: the longest wait in the swap was 188 ms, against the release's 194.
+Members took their new seats 19 to 39 ms after the first had executed the swap, where the design allows about 12. But the
+median also stayed near 87 ms, not 68, for three quarters of a second, which no trip explains.
+
+The suspect is the optimising compiler. It leaves out branches that were never taken, such as the one for a result that ends
+an epoch, and throws the compiled method away when one is. `-Xlog:deoptimization` on one machine counted these in the 1.2 s
+around a first swap, against 0 to 2 in a calm stretch as long:
+
+| | The JVM with 30 gateways | Each node |
+|---|---|---|
+| As it runs today | 91 | 4 to 11 |
+| With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 9 | 1 to 8 |
+
+That machine was too busy to show what the flags gain in waits or cost in throughput, so they are not set. The gateways'
+handshakes with the newcomer are the other suspect, and were not timed.
 
 ## An outage inside a swap
 
