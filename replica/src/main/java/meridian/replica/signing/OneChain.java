@@ -20,16 +20,19 @@ final class OneChain {
     static @Nullable ChainEnd join(
             @Nullable ChainEnd backed, Vote notarized, Function<Hash, @Nullable BlockHeader> headers) {
         if (backed != null && notarized.height() <= backed.height()) {
-            List<BlockHeader> above = descend(backed.block(), backed.height(), notarized.height(), headers);
-            if (above == null) return null;
-            Hash reached = above.isEmpty() ? backed.block() : above.getLast().parent();
-            return reached.equals(notarized.block()) ? backed : null;
+            List<BlockHeader> below = descend(backed.block(), backed.height(), notarized.height() - 1, headers);
+            boolean reachesIt = below != null && below.getLast().hash().equals(notarized.block());
+            return reachesIt ? climb(null, below) : null;
         }
         long floor = backed == null ? notarized.height() - 1 : backed.height();
-        List<BlockHeader> between = descend(notarized.block(), notarized.height(), floor, headers);
-        if (between == null) return null;
-        ChainEnd end = backed;
-        for (BlockHeader header : between.reversed()) {
+        return climb(backed, descend(notarized.block(), notarized.height(), floor, headers));
+    }
+
+    /// The end of these headers, which are highest first, if each continues the one below.
+    private static @Nullable ChainEnd climb(@Nullable ChainEnd from, @Nullable List<BlockHeader> headers) {
+        if (headers == null) return null;
+        ChainEnd end = from;
+        for (BlockHeader header : headers.reversed()) {
             if (end != null && !end.isContinuedBy(header)) return null;
             end = ChainEnd.at(header);
         }
