@@ -52,7 +52,6 @@ public final class Ordering implements Part {
     private final Loop loop;
     private final String self;
     private final Execution execution;
-    private final ForgeryCounter forgeries;
     private final SigningDomain countingDomain;
     private final BatchPool batches;
     private final Journal journal;
@@ -79,7 +78,7 @@ public final class Ordering implements Part {
         this.self = self;
         this.execution = execution;
         loop = platform.loop("ordering");
-        forgeries = new ForgeryCounter(domain.scheme());
+        var forgeries = new ForgeryCounter(domain.scheme());
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes());
         fence = new Fence(platform, loop, domain, self, journal, settings.timing(), this::reconsiderSeat);
@@ -88,7 +87,7 @@ public final class Ordering implements Part {
         batches = node.batches();
         checks = new BatchChecks(platform, domain, arrivals);
         intake = new Intake(loop, batches, checks, this::handle);
-        router = new Router(platform.network(), execution);
+        router = new Router(platform.network(), execution, forgeries, intake::mute);
         feed = new ResultFeed(platform.loop("results"), platform.network());
         actDesk = new ActDesk(loop, platform.loop("acts"), node.acts(), execution);
     }
@@ -206,7 +205,6 @@ public final class Ordering implements Part {
     }
 
     private void handle(Peer.Node from, ConsensusMessage message, long arrivedNanos) {
-        long forgedBefore = forgeries.forgeries();
         node.health()
                 .heard(from, message, arrivedNanos, loop.wallMillis() - (loop.nanoTime() - arrivedNanos) / 1_000_000);
         switch (message) {
@@ -219,7 +217,6 @@ public final class Ordering implements Part {
             case RestartAnswer answer -> fence.answered(from, answer);
             default -> router.route(from, message, arrivedNanos);
         }
-        if (forgeries.forgeries() > forgedBefore) intake.mute(from);
     }
 
     private void admitChecked(Pooled pooled) {

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.CommitCertified;
@@ -33,13 +34,18 @@ final class Router {
 
     private final Network network;
     private final Execution execution;
+    private final ForgeryCounter forgeries;
+    private final Consumer<Peer.Node> mute;
     private final Sightings sightings = new Sightings();
     private final Map<Peer.Node, Deque<Early>> early = new LinkedHashMap<>();
     private @Nullable EpochService service;
     private long certifiedEpoch;
     private long certifiedHeight;
 
-    Router(Network network, Execution execution) {
+    /// @param mute hears of each sender whose message held a false signature
+    Router(Network network, Execution execution, ForgeryCounter forgeries, Consumer<Peer.Node> mute) {
+        this.forgeries = forgeries;
+        this.mute = mute;
         this.network = network;
         this.execution = execution;
     }
@@ -71,8 +77,14 @@ final class Router {
         }
         long servedEpoch = service == null ? 0 : service.seat().epoch();
         long epoch = epochOf(message).orElse(servedEpoch);
-        if (service != null && epoch == servedEpoch) service.receive(from, message, arrivedNanos);
+        if (service != null && epoch == servedEpoch) deliver(service, from, message, arrivedNanos);
         else if (epoch > servedEpoch && !(message instanceof Heartbeat)) hold(from, new Early(message, arrivedNanos));
+    }
+
+    private void deliver(EpochService to, Peer.Node from, ConsensusMessage message, long arrivedNanos) {
+        long forgedBefore = forgeries.forgeries();
+        to.receive(from, message, arrivedNanos);
+        if (forgeries.forgeries() > forgedBefore) mute.accept(from);
     }
 
     private void compareEpochs(Peer.Node from, Heartbeat heartbeat) {
