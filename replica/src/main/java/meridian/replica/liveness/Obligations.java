@@ -19,11 +19,8 @@ import meridian.replica.pool.Pooled;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 
-/// What one turn's leader owes, and by when: a final block, each bank's next batches, and the end of its turn. The last
-/// bounds whatever the others miss, such as a withheld act, a rationed bank or a clock that is held back.
+/// What one turn's leader owes, and by when: a final block, and each bank's next batches.
 public final class Obligations {
-    private static final int TOLERATED_WASTE_BYTES = 256 << 10;
-
     /// The leader's chain as a voter holds it.
     ///
     /// @param heads after the last of its blocks that is whole here
@@ -39,18 +36,15 @@ public final class Obligations {
     private final Timing timing;
     private final Timeouts timeouts;
     private final Load load;
-    private final long startedNanos;
     private final Map<Integer, Claim> claims = new HashMap<>();
     private long awaitedHeight;
     private long awaitedSinceNanos;
-    private long wasteBytes;
 
     /// @param quietNanos how long the leader may take over its first block, beyond the timeout
     public Obligations(Timing timing, Timeouts timeouts, Load load, long finalHeight, long quietNanos, long nowNanos) {
         this.timing = timing;
         this.timeouts = timeouts;
         this.load = load;
-        this.startedNanos = nowNanos;
         this.awaitedHeight = finalHeight + 1;
         this.awaitedSinceNanos = nowNanos + quietNanos;
     }
@@ -64,16 +58,8 @@ public final class Obligations {
         if (proposedHeight >= awaitedHeight && proposedNanos - awaitedSinceNanos < 0) awaitedSinceNanos = proposedNanos;
     }
 
-    public void wasted(long bytes) {
-        wasteBytes += bytes;
-    }
-
     public Doubt overdue(long nowNanos) {
-        long timeoutNanos = timeouts.blockNanos(nowNanos);
-        if (nowNanos - awaitedSinceNanos > timeoutNanos) return Doubt.STALLED;
-        if (nowNanos - startedNanos > timing.nanos(Span.TURN) + timing.nanos(Span.IDLE_INTERVAL) + timeoutNanos)
-            return Doubt.OUT_OF_TURN;
-        return wasteBytes > TOLERATED_WASTE_BYTES ? Doubt.PADDING : Doubt.NONE;
+        return nowNanos - awaitedSinceNanos > timeouts.blockNanos(nowNanos) ? Doubt.STALLED : Doubt.NONE;
     }
 
     /// Times the leader and never a bank: it is blamed only for a batch that is next in its chain and that this

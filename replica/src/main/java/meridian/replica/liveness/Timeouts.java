@@ -61,7 +61,7 @@ public final class Timeouts {
     }
 
     /// After this long, a block should have been final.
-    long blockNanos(long nowNanos) {
+    public long blockNanos(long nowNanos) {
         long nanos = measuredNanos();
         return allowing(load.isCongested(nowNanos) ? Math.max(nanos, timing.nanos(Span.MAX_TIMEOUT)) : nanos, nowNanos);
     }

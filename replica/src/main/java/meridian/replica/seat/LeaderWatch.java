@@ -31,6 +31,9 @@ final class LeaderWatch {
     /// What is judged anew with each leader.
     private record Turn(int leader, long sinceNanos, Obligations obligations, SlowLeader slow) {}
 
+    /// What a member's block did wrong. That shows only once the turn may have passed on.
+    private record Fault(Doubt doubt, int proposer, long foundNanos) {}
+
     private final Seat seat;
     private final NodeState node;
     private final Consensus consensus;
@@ -42,14 +45,13 @@ final class LeaderWatch {
     private long viewNanos;
     private boolean awaitsSilence;
     private long checkedHeight;
-
-    /// When the turn last passed to the wrong member. That doubt outlasts further hand-overs.
-    private @Nullable Long usurpedNanos;
+    private long countedNanos;
+    private @Nullable Fault fault;
 
     /// Why this node left the view. Doubts that come later are mostly the effect of that.
     private Doubt cause = Doubt.NONE;
 
-    /// Whose turn it is by the final chain, and so who answers for the view's end.
+    /// Whose turn it is by the final chain, and so who answers for the view's end if no [Fault] does.
     private int answerable;
 
     LeaderWatch(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Heartbeats heartbeats) {
@@ -58,18 +60,20 @@ final class LeaderWatch {
         this.consensus = consensus;
         this.tree = tree;
         this.heartbeats = heartbeats;
+        countedNanos = seat.now();
         turn = newTurn(0);
         doubts = new Doubts(node.timing(), seat.committee().faults());
     }
 
     void enteredView() {
         long nowNanos = seat.now();
+        countTime();
         if (view != 0) ended(cause == Doubt.NONE ? doubts.cause(nowNanos) : cause, nowNanos);
         cause = Doubt.NONE;
         view = consensus.view();
         viewNanos = nowNanos;
         checkedHeight = 0;
-        usurpedNanos = null;
+        fault = null;
         doubts = new Doubts(node.timing(), seat.committee().faults());
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
@@ -83,6 +87,7 @@ final class LeaderWatch {
     }
 
     private void ended(Doubt why, long nowNanos) {
+        if (standingFault(nowNanos) instanceof Fault shown) answerable = shown.proposer();
         node.timeouts().viewChanged(nowNanos);
         node.viewChanges().merge(why, 1L, Long::sum);
         if (why != Doubt.EXPIRED && why != Doubt.NONE) node.health().demote(seat.peer(answerable), nowNanos);
@@ -95,6 +100,7 @@ final class LeaderWatch {
     private Turn newTurn(long quietNanos) {
         long nowNanos = seat.now();
         node.silence().reset();
+        node.turns().began(seat.peer(consensus.leader()), nowNanos);
         return new Turn(
                 consensus.leader(),
                 nowNanos,
@@ -105,14 +111,20 @@ final class LeaderWatch {
 
     /// Follows the turn to the next leader, if it has passed.
     void advance() {
+        countTime();
         checkHandovers();
         if (consensus.leader() == turn.leader()) return;
         if (consensus.leader() == seat.index()) heartbeats.inheritWindow(turn.leader());
         turn = newTurn(node.timing().nanos(Span.IDLE_INTERVAL));
     }
 
-    /// Each turn starts the clocks afresh, so no hand-over may go unchecked. They are judged as the chain passes them,
-    /// since their senders decide when they arrive.
+    private void countTime() {
+        long nowNanos = seat.now();
+        node.turns().held(nowNanos - countedNanos);
+        countedNanos = nowNanos;
+    }
+
+    /// Hand-overs are judged as the chain passes them, since their senders decide when they arrive.
     private void checkHandovers() {
         BlockHeader backed = consensus.backed();
         for (BlockHeader block = backed; block != null && block.view() == view && block.height() > checkedHeight; ) {
@@ -120,7 +132,7 @@ final class LeaderWatch {
             if (descent.endsTurn()
                     && descent.proposer() != seat.index()
                     && !tree.isFarBehind()
-                    && !heartbeats.acceptsSuccessor(descent.proposer(), descent.successor())) usurpedNanos = seat.now();
+                    && !heartbeats.acceptsSuccessor(descent.proposer(), descent.successor())) fault = new Fault(Doubt.OUT_OF_TURN, descent.proposer(), seat.now());
             Link parent = descent.beginsView() ? null : tree.get(block.parent());
             block = parent == null ? null : parent.header();
         }
@@ -151,12 +163,14 @@ final class LeaderWatch {
     }
 
     void executed(BlockHeader block, long wasteBytes) {
-        if (block.version() == 1 || block.view() != view) return;
+        if (block.version() == 1) return;
+        int proposer = block.descent().proposer();
+        boolean pads = node.turns().led(seat.peer(proposer), wasteBytes, seat.committee().faults(), seat.now());
+        if (block.view() != view) return;
         answerable = block.descent().successor();
-        // Waste that shows only after its turn has passed still ends the view, which demotes its proposer.
-        if (wasteBytes > 0) answerable = block.descent().proposer();
-        turn.obligations().wasted(wasteBytes);
-        if (wasteBytes > 0) judge();
+        if (!pads) return;
+        fault = new Fault(Doubt.PADDING, proposer, seat.now());
+        judge();
     }
 
     void heard(int member, ConsensusMessage message, long arrivedNanos) {
@@ -243,8 +257,8 @@ final class LeaderWatch {
     private Doubt findDoubt(long nowNanos) {
         int leader = turn.leader();
         if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW)) return Doubt.EXPIRED;
-        if (usurpedNanos != null && nowNanos - usurpedNanos < node.timing().nanos(Span.TURN)) return Doubt.OUT_OF_TURN;
-        if (isLeader()) return heartbeats.canLead() ? stalled(nowNanos) : Doubt.RESIGNED;
+        if (standingFault(nowNanos) instanceof Fault shown) return shown.doubt();
+        if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
         // If more leaders in a row have failed than can be faulty, this pause keeps the views from spinning.
         if (node.timeouts().failedViews() > seat.committee().faults()
                 && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
@@ -253,14 +267,15 @@ final class LeaderWatch {
             return Doubt.SILENT;
         if (doubts.of(leader, nowNanos) == Doubt.RESIGNED
                 || consensus.nullifiers().contains(leader)) return Doubt.RESIGNED;
+        Doubt stalled = turn.obligations().overdue(nowNanos);
         // A node that is far behind may not know whose turn it is.
-        if (tree.isFarBehind()) return stalled(nowNanos);
-        Doubt overdue = turn.obligations().overdue(nowNanos);
-        return overdue == Doubt.NONE && turn.slow().isSlow() ? Doubt.SLOW : overdue;
+        if (stalled != Doubt.NONE || tree.isFarBehind()) return stalled;
+        if (node.turns().isOverdrawn(seat.peer(leader), node.timeouts().blockNanos(nowNanos))) return Doubt.OUT_OF_TURN;
+        return turn.slow().isSlow() ? Doubt.SLOW : Doubt.NONE;
     }
 
-    private Doubt stalled(long nowNanos) {
-        return turn.obligations().overdue(nowNanos) == Doubt.STALLED ? Doubt.STALLED : Doubt.NONE;
+    private @Nullable Fault standingFault(long nowNanos) {
+        return fault != null && nowNanos - fault.foundNanos() < node.timing().nanos(Span.TURN) ? fault : null;
     }
 
     private boolean isLeader() {

@@ -10,6 +10,7 @@ import meridian.replica.flow.Load;
 import meridian.replica.liveness.PeerHealth;
 import meridian.replica.liveness.Silence;
 import meridian.replica.liveness.Timeouts;
+import meridian.replica.liveness.TurnAccounts;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
@@ -29,6 +30,7 @@ record NodeState(
         Timeouts timeouts,
         Silence silence,
         PeerHealth health,
+        TurnAccounts turns,
         Set<PublicKey> cheats,
         Map<Doubt, Long> viewChanges,
         Stopwatch stopwatch) {
@@ -44,6 +46,7 @@ record NodeState(
                 new Timeouts(timing, load),
                 new Silence(timing),
                 new PeerHealth(timing),
+                new TurnAccounts(timing),
                 new HashSet<>(),
                 new EnumMap<>(Doubt.class),
                 new Stopwatch());

@@ -43,7 +43,6 @@ final class Proposer {
 
     /// The view in which this node is in the middle of a turn, or zero.
     private long turnView;
-    private long turnNanos;
 
     /// The quorum with the latest clocks may include members that do not vote, so after a failed view every clock
     /// is heeded. But only for a turn, since a liar could then hold ledger time still.
@@ -130,7 +129,7 @@ final class Proposer {
             proposeAfter(waitNanos);
             return;
         }
-        int next = nowNanos - turnNanos < timing.nanos(Span.TURN) ? seat.index() : successor.getAsInt();
+        int next = node.turns().isUsedUp(seat.peer(seat.index())) ? successor.getAsInt() : seat.index();
         Block block =
                 consensus.propose(Math.max(path.timeMillis(), timeToStampMillis()), batches, acts, next, nowNanos);
         pace.proposed(block.height(), batches.size(), block.sizeBytes(), budgetBytes, nowNanos);
@@ -164,7 +163,6 @@ final class Proposer {
         proposedNanos =
                 parent != null && follows ? parent.proposedNanos() : nowNanos - timing.nanos(Span.IDLE_INTERVAL);
         turnView = consensus.view();
-        turnNanos = nowNanos;
         isIdle = false;
         heedsEveryClock = node.timeouts().failedViews() > 0;
     }

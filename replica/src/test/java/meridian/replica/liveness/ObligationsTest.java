@@ -44,21 +44,6 @@ class ObligationsTest {
     }
 
     @Test
-    void aTurnEndsHoweverWellItGoes() {
-        owed.progressed(500, 500, 1700 * MILLI, 1700 * MILLI);
-        assertEquals(Doubt.NONE, owed.overdue(1700 * MILLI));
-        assertEquals(Doubt.OUT_OF_TURN, owed.overdue(1800 * MILLI));
-    }
-
-    @Test
-    void wasteAddsUp() {
-        owed.wasted(200 << 10);
-        assertEquals(Doubt.NONE, owed.overdue(0));
-        owed.wasted(100 << 10);
-        assertEquals(Doubt.PADDING, owed.overdue(0));
-    }
-
-    @Test
     void aLeaderIsBlamedOnlyForWhatItWasHanded() {
         Batches.pool(pool, batches, 0);
         assertEquals(new Obligations.Verdict(List.of(), false), claim(0, 0));

@@ -15,7 +15,6 @@ import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
-import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Signed;
 import meridian.testkit.adversary.Adversary;
@@ -89,22 +88,9 @@ class KeptTurnsTest {
                     Plots.tellMembers(proposal, hands);
                 }
                 case Beat _ -> hands.send(to, message);
-                case Heartbeat beat -> hands.send(to, contented(beat));
+                case Heartbeat beat -> hands.send(to, Plots.contented(beat));
                 default -> {}
             }
-        }
-
-        private static Heartbeat contented(Heartbeat beat) {
-            return new Heartbeat(
-                    beat.epoch(),
-                    beat.view(),
-                    Doubt.NONE,
-                    0,
-                    beat.windowBytes(),
-                    beat.certifiedHeight(),
-                    beat.sentNanos(),
-                    beat.echoNanos(),
-                    beat.wallMillis());
         }
     }
 }
