@@ -91,6 +91,14 @@ class WitnessTest {
     }
 
     @Test
+    void aNotarizeAndARivalFinalizeMeetInAViewThatDecidedNothing() {
+        one.sees(signed(vote(NOTARIZE, 1, 5), 2));
+        world.pass(ofSeconds(5));
+        watcher.sees(signed(rivalVote(FINALIZE, 1, 5), 2));
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    @Test
     void twoProposalsAreProvedAsSoonAsAVoteBetraysThem() {
         one.sees(signed(vote(PROPOSE, 1, 5), 0), signed(rivalVote(NOTARIZE, 1, 5), 4));
         two.sees(signed(rivalVote(PROPOSE, 1, 5), 0));
