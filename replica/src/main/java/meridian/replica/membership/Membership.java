@@ -48,6 +48,9 @@ public final class Membership implements Part {
 
     private static final int TICKS_BEFORE_ALARM = 30;
 
+    /// How much ledger time may pass between vetting an act and its block.
+    private static final long ORDERING_MILLIS = 1000;
+
     /// The membership after one block.
     public record Current(MembershipState state, Moment executed) {
         Roster roster() {
@@ -113,10 +116,15 @@ public final class Membership implements Part {
             loop.post(() -> logActsAbove(before.executed().height(), state));
     }
 
-    /// Whether the next block would enact it, as far as this node has executed. Any thread may ask.
+    /// Whether the next block would enact it, as far as this node has executed, and so would one a little later. A
+    /// leader answers for the acts that are refused, and one that expires on its way would cost its author nothing.
+    /// Any thread may ask.
     public boolean wouldAccept(Bytes act) {
         Current now = current;
-        return now != null && act.size() <= Limits.ACT_BYTES && now.state().wouldEnact(act, now.next());
+        if (now == null || act.size() > Limits.ACT_BYTES) return false;
+        Moment next = now.next();
+        var later = new Moment(next.height(), next.timeMillis() + ORDERING_MILLIS);
+        return now.state().refusalOf(act, later).isEmpty() && now.state().wouldEnact(act, next);
     }
 
     /// Offers an act to the members once, or says why it would be refused. Any thread may call it.

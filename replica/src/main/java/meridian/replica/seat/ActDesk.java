@@ -30,12 +30,17 @@ final class ActDesk {
     }
 
     void start() {
-        loop.every(
-                REVET_INTERVAL,
-                () -> pool.waiting()
-                        .forEach(waiting -> vet(waiting.act(), accepted -> {
-                            if (!accepted) pool.remove(List.of(waiting.act()));
-                        })));
+        loop.after(REVET_INTERVAL, this::revet);
+    }
+
+    /// A full pool can take longer than the interval, so the next round waits for this one.
+    private void revet() {
+        for (ActPool.Waiting waiting : pool.waiting()) {
+            vet(waiting.act(), accepted -> {
+                if (!accepted) pool.remove(List.of(waiting.act()));
+            });
+        }
+        vetting.post(this::start);
     }
 
     void offer(Peer sender, Bytes act) {
