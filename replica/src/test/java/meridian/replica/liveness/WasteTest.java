@@ -1,0 +1,29 @@
+package meridian.replica.liveness;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Block;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.proof.BatchResult;
+import meridian.protocol.proof.BatchResult.Verdict;
+import meridian.replica.pool.Batches;
+import org.junit.jupiter.api.Test;
+
+class WasteTest {
+    /// A bank with two keys can put a stream under one of them behind a batch under the other, which it revokes.
+    @Test
+    void aRevocationAlsoExcusesTheBatchesThatItCutsOff() {
+        List<Batch> chain = Batches.chain(0, 2, 100);
+        Block block = Block.of(1, 1, 1, Hash.ZERO, 0, chain, List.of());
+        Waste waste = Waste.of(block, List.of(result(Verdict.KEY_NOT_IN_FORCE), result(Verdict.NOT_AT_HEAD)), 0);
+
+        assertEquals(0, waste.bytes(true));
+        assertEquals(block.sizeBytes(), waste.bytes(false));
+    }
+
+    private static BatchResult result(Verdict verdict) {
+        return new BatchResult(0, 1, 0, Hash.ZERO, verdict, 0, Hash.ZERO, Hash.ZERO);
+    }
+}
