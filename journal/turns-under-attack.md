@@ -10,6 +10,7 @@ from the simulator, one seed each.
 |---|---|---|---|
 | A leader orders a new key for its accomplice before each of its turns ends. It opens the next epoch, with a fresh clock | An act waited 6.3 s, until the four keys were used up | Under 4 s | `StolenTurnsTest` |
 | Two neighbours overstay. One has a turn, the other opens the next view, and the first the one after | 5.6 s | Under 4 s | `StolenTurnsTest` |
+| Each of two liars hands over at the last moment, and keeps that block from its successor, whose timeout then runs. With the 2 s timeout of congestion | 10.7 s | Under 8 s | `StolenTurnsTest` |
 | A leader pads its last block | Its successor was skipped for a minute | It is skipped itself | `StolenTurnsTest` |
 | A bank's acts expire between their vetting and their block, and three watchers offer them | An honest leader was deposed within 1.2 s, at no cost to the bank | No view change | `ExpiringActsTest` |
 | A bank revokes one of two keys in mid-chain | What followed the revoked batch was the leader's waste | Excused | `WasteTest` |
@@ -31,7 +32,8 @@ The first two have one cause: the clock belonged to the turn, and liars decide w
 | A shorter allowance under congestion | Honest leaders need it in an overload, and the number of turns stays unbounded |
 | **Time and waste add up until f others have had a block made final** | Chosen. It holds whatever ends a turn |
 
-An account also lapses after ten seconds. Otherwise an outage in which every view fails would use up every member's.
+A member's clock runs until its last block is final, since until then the successor may not know of it. An account also
+lapses after ten seconds. Otherwise an outage in which every view fails would use up every member's.
 
 A first version cleared the present turn's time too. With f = 1, a leader whose execution lagged would then have restarted its
 own clock with each of its predecessor's blocks, and overstayed.

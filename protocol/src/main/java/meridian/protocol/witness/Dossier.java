@@ -108,14 +108,15 @@ final class Dossier {
         Misbehaviour conflict = pair(strays.get(keyOf(signed.statement())), signed);
         if (conflict != null) return conflict;
         return switch (signed.statement()) {
-            case Vote vote -> switch (vote.kind()) {
-                case PROPOSE -> null;
-                case NOTARIZE -> pair(strays.get(keyOf(vote.as(Vote.Kind.FINALIZE))), signed);
-                case FINALIZE -> {
-                    Misbehaviour rival = pair(strays.get(keyOf(vote.as(Vote.Kind.NOTARIZE))), signed);
-                    yield rival != null ? rival : denialOf(signed, vote.view());
-                }
-            };
+            case Vote vote ->
+                switch (vote.kind()) {
+                    case PROPOSE -> null;
+                    case NOTARIZE -> pair(strays.get(keyOf(vote.as(Vote.Kind.FINALIZE))), signed);
+                    case FINALIZE -> {
+                        Misbehaviour rival = pair(strays.get(keyOf(vote.as(Vote.Kind.NOTARIZE))), signed);
+                        yield rival != null ? rival : denialOf(signed, vote.view());
+                    }
+                };
             case Nullify nullify -> {
                 Map.Entry<Long, Signed<?>> highest = highestFinalizeByView.floorEntry(nullify.view());
                 yield highest == null ? null : pair(highest.getValue(), signed);

@@ -128,8 +128,10 @@ public final class Reports {
     private boolean isSound(Block block, long parentMillis, long nowMillis) {
         BlockHeader header = block.header();
         boolean namesSeats = header.version() == 1
-                || Math.max(header.descent().proposer(), header.descent().successor()) < roster.committee().size();
-        return namesSeats && header.view() != Act.Restart.VIEW
+                || Math.max(header.descent().proposer(), header.descent().successor())
+                        < roster.committee().size();
+        return namesSeats
+                && header.view() != Act.Restart.VIEW
                 && header.timeMillis() >= parentMillis
                 && header.timeMillis() <= Math.max(parentMillis, nowMillis + CLOCK_SLACK_MILLIS)
                 && block.batches().stream().allMatch(batch -> batch.isSigned(domain));

@@ -29,7 +29,9 @@ final class LeaderWatch {
     private static final System.Logger LOG = System.getLogger(LeaderWatch.class.getName());
 
     /// What is judged anew with each leader.
-    private record Turn(int leader, long sinceNanos, Obligations obligations, SlowLeader slow) {}
+    ///
+    /// @param baseHeight that of the block that handed the turn over
+    private record Turn(int leader, long baseHeight, long sinceNanos, Obligations obligations, SlowLeader slow) {}
 
     /// What a member's block did wrong. That shows only once the turn may have passed on.
     private record Fault(Doubt doubt, int proposer, long foundNanos) {}
@@ -47,6 +49,9 @@ final class LeaderWatch {
     private long checkedHeight;
     private long countedNanos;
     private @Nullable Fault fault;
+
+    /// Whose clock runs. A turn is over only once its last block is final.
+    private int timed;
 
     /// Why this node left the view. Doubts that come later are mostly the effect of that.
     private Doubt cause = Doubt.NONE;
@@ -77,6 +82,7 @@ final class LeaderWatch {
         doubts = new Doubts(node.timing(), seat.committee().faults());
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
+        startClock();
         answerable = turn.leader();
         LOG.log(
                 Level.INFO,
@@ -87,7 +93,8 @@ final class LeaderWatch {
     }
 
     private void ended(Doubt why, long nowNanos) {
-        if (standingFault(nowNanos) instanceof Fault shown) answerable = shown.proposer();
+        Fault shown = standingFault(nowNanos);
+        if (shown != null) answerable = shown.proposer();
         node.timeouts().viewChanged(nowNanos);
         node.viewChanges().merge(why, 1L, Long::sum);
         if (why != Doubt.EXPIRED && why != Doubt.NONE) node.health().demote(seat.peer(answerable), nowNanos);
@@ -100,9 +107,10 @@ final class LeaderWatch {
     private Turn newTurn(long quietNanos) {
         long nowNanos = seat.now();
         node.silence().reset();
-        node.turns().began(seat.peer(consensus.leader()), nowNanos);
+        BlockHeader base = consensus.backed();
         return new Turn(
                 consensus.leader(),
+                base == null ? 0 : base.height(),
                 nowNanos,
                 new Obligations(
                         node.timing(), node.timeouts(), node.load(), consensus.finalHeight(), quietNanos, nowNanos),
@@ -113,9 +121,16 @@ final class LeaderWatch {
     void advance() {
         countTime();
         checkHandovers();
-        if (consensus.leader() == turn.leader()) return;
-        if (consensus.leader() == seat.index()) heartbeats.inheritWindow(turn.leader());
-        turn = newTurn(node.timing().nanos(Span.IDLE_INTERVAL));
+        if (consensus.leader() != turn.leader()) {
+            if (consensus.leader() == seat.index()) heartbeats.inheritWindow(turn.leader());
+            turn = newTurn(node.timing().nanos(Span.IDLE_INTERVAL));
+        }
+        if (timed != turn.leader() && consensus.finalHeight() >= turn.baseHeight()) startClock();
+    }
+
+    private void startClock() {
+        timed = turn.leader();
+        node.turns().began(seat.peer(timed), seat.now());
     }
 
     private void countTime() {
@@ -132,7 +147,8 @@ final class LeaderWatch {
             if (descent.endsTurn()
                     && descent.proposer() != seat.index()
                     && !tree.isFarBehind()
-                    && !heartbeats.acceptsSuccessor(descent.proposer(), descent.successor())) fault = new Fault(Doubt.OUT_OF_TURN, descent.proposer(), seat.now());
+                    && !heartbeats.acceptsSuccessor(descent.proposer(), descent.successor()))
+                fault = new Fault(Doubt.OUT_OF_TURN, descent.proposer(), seat.now());
             Link parent = descent.beginsView() ? null : tree.get(block.parent());
             block = parent == null ? null : parent.header();
         }
@@ -165,7 +181,8 @@ final class LeaderWatch {
     void executed(BlockHeader block, long wasteBytes) {
         if (block.version() == 1) return;
         int proposer = block.descent().proposer();
-        boolean pads = node.turns().led(seat.peer(proposer), wasteBytes, seat.committee().faults(), seat.now());
+        boolean pads = node.turns()
+                .led(seat.peer(proposer), wasteBytes, seat.committee().faults(), seat.now());
         if (block.view() != view) return;
         answerable = block.descent().successor();
         if (!pads) return;
@@ -257,7 +274,8 @@ final class LeaderWatch {
     private Doubt findDoubt(long nowNanos) {
         int leader = turn.leader();
         if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW)) return Doubt.EXPIRED;
-        if (standingFault(nowNanos) instanceof Fault shown) return shown.doubt();
+        Fault shown = standingFault(nowNanos);
+        if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
         // If more leaders in a row have failed than can be faulty, this pause keeps the views from spinning.
         if (node.timeouts().failedViews() > seat.committee().faults()
@@ -270,7 +288,7 @@ final class LeaderWatch {
         Doubt stalled = turn.obligations().overdue(nowNanos);
         // A node that is far behind may not know whose turn it is.
         if (stalled != Doubt.NONE || tree.isFarBehind()) return stalled;
-        if (node.turns().isOverdrawn(seat.peer(leader), node.timeouts().blockNanos(nowNanos))) return Doubt.OUT_OF_TURN;
+        if (node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos))) return Doubt.OUT_OF_TURN;
         return turn.slow().isSlow() ? Doubt.SLOW : Doubt.NONE;
     }
 

@@ -13,9 +13,9 @@ import meridian.protocol.act.Act;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
-import meridian.protocol.crypto.Peaks;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.BankSecrets;
@@ -72,7 +72,8 @@ class ReportsTest {
         for (Block unsound : List.of(
                 block(Act.Restart.VIEW, 11, base.block(), NOW),
                 block(1, 11, base.block(), 2 * NOW),
-                new ChainEnd(1, 1, 10, base.block(), Peaks.EMPTY, Hash.ZERO, 0).childBlock(NOW, List.of(), List.of(), 4, null),
+                new ChainEnd(1, 1, 10, base.block(), Peaks.EMPTY, Hash.ZERO, 0)
+                        .childBlock(NOW, List.of(), List.of(), 4, null),
                 block(1, 11, base.block(), NOW, forged))) {
             assertRefused(
                     "block 11 from B2 is one that no honest member",

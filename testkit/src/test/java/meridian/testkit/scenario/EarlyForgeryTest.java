@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /// Messages wait unchecked while a member starts, and are checked when another member's answer lets it take its seat.
 class EarlyForgeryTest {
-    private final Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(4).banks(2).start();
     private final SimNode liar = consortium.members().get(1);
     private final SimNode lastToAnswer = consortium.members().get(2);
     private final SimNode starting = consortium.members().get(3);
@@ -45,13 +46,18 @@ class EarlyForgeryTest {
             }
         });
         consortium.runFor(ofMillis(300));
-        consortium.network().delay(sent -> sent.isFrom(lastToAnswer) && sent.carries(RestartAnswer.class), ofMillis(50));
+        consortium
+                .network()
+                .delay(sent -> sent.isFrom(lastToAnswer) && sent.carries(RestartAnswer.class), ofMillis(50));
 
         starting.restart();
         consortium.await("its seat", starting::isVoting);
         consortium.runFor(ofMillis(800));
 
-        List<String> ignored = requireNonNull(starting.replica().orderingReport().term()).others().stream()
+        List<String> ignored = requireNonNull(
+                        starting.replica().orderingReport().term())
+                .others()
+                .stream()
                 .filter(other -> other.silentNanos() > ofMillis(500).toNanos())
                 .map(PeerHealth.Report::name)
                 .toList();

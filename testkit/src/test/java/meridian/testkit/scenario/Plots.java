@@ -86,18 +86,18 @@ final class Plots {
     }
 
     /// The same heartbeat with no doubt and no skips.
-        static Heartbeat contented(Heartbeat beat) {
-            return new Heartbeat(
-                    beat.epoch(),
-                    beat.view(),
-                    Doubt.NONE,
-                    0,
-                    beat.windowBytes(),
-                    beat.certifiedHeight(),
-                    beat.sentNanos(),
-                    beat.echoNanos(),
-                    beat.wallMillis());
-        }
+    static Heartbeat contented(Heartbeat beat) {
+        return new Heartbeat(
+                beat.epoch(),
+                beat.view(),
+                Doubt.NONE,
+                0,
+                beat.windowBytes(),
+                beat.certifiedHeight(),
+                beat.sentNanos(),
+                beat.echoNanos(),
+                beat.wallMillis());
+    }
 
     static boolean isHeartbeat(Envelope envelope) {
         return envelope.carries(Heartbeat.class);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
@@ -32,11 +33,13 @@ import meridian.protocol.message.Message;
 import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.Bytes;
+import meridian.replica.timing.Span;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Tuning;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -44,9 +47,8 @@ import org.junit.jupiter.api.Test;
 class StolenTurnsTest {
     private static final Duration TWO_TURNS = ofSeconds(4);
 
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(7).sites(4).banks(2).start();
-    private final List<SimNode> members = consortium.members();
+    private Consortium consortium = start(UnaryOperator.identity());
+    private List<SimNode> members = consortium.members();
 
     /// Whoever proposes an epoch's last block leads in the next, and each new key of a member ends one.
     @Test
@@ -64,11 +66,29 @@ class StolenTurnsTest {
     /// Seat 2 has the view's second turn, seat 1 opens the next view, and seat 2 the one after.
     @Test
     void neighboursWhoOverstayGetOneTurnEachAndNotThree() {
-        members.get(1).corrupt(new Overstayer(1));
-        members.get(2).corrupt(new Overstayer(2));
+        members.get(1).corrupt(new Overstayer(1, 1));
+        members.get(2).corrupt(new Overstayer(2, 2));
         consortium.await("the second turn", () -> consortium.leader().equals(members.get(2)));
 
         assertOrderedWithin(TWO_TURNS);
+    }
+
+    /// The timeout is the one that congestion brings. Each liar hands over at the last moment, and keeps that block
+    /// from its successor, so that it never becomes final.
+    @Test
+    void aTurnLastsUntilItsLastBlockIsFinal() {
+        consortium = start(tuning -> tuning.with(Span.BASE_TIMEOUT, ofSeconds(2)));
+        members = consortium.members();
+        members.get(1).corrupt(new Overstayer(1, 3));
+        members.get(2).corrupt(new Overstayer(2, 3));
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(members.get(3))
+                        && sent.message() instanceof Proposal last
+                        && last.header().descent().successor() == 3);
+        consortium.await("the second turn", () -> consortium.leader().equals(members.get(2)));
+
+        assertOrderedWithin(ofSeconds(8));
     }
 
     @Test
@@ -82,6 +102,10 @@ class StolenTurnsTest {
         assertOnlyTheLiarIsSkippedAfter(Doubt.PADDING, 2, Collections.nCopies(5, junk));
     }
 
+    private static Consortium start(UnaryOperator<Tuning> tuning) {
+        return Simulation.withSeed(1).cores(7).sites(4).banks(2).tuned(tuning).start();
+    }
+
     /// Members forget their acts when an epoch ends, so the sender repeats it.
     private void assertOrderedWithin(Duration limit) {
         var change = new Change.SuspendBank("B04", true);
@@ -91,7 +115,7 @@ class StolenTurnsTest {
                 consortium.roster().banks());
         Duration from = consortium.now();
         while (!consortium.roster().bank(3).suspended()
-                && consortium.now().minus(from).compareTo(Plots.PROMISED) < 0) {
+                && consortium.now().minus(from).compareTo(limit.multipliedBy(2)) < 0) {
             var _ = members.get(4).replica().membership().submit(act);
             consortium.runFor(ofMillis(100));
         }
@@ -120,7 +144,8 @@ class StolenTurnsTest {
 
         var skipped = new TreeSet<Integer>();
         consortium.network().tap((machine, message) -> {
-            if (message instanceof Heartbeat beat && machine.equals(members.getLast().name()))
+            if (message instanceof Heartbeat beat
+                    && machine.equals(members.getLast().name()))
                 IntStream.range(0, members.size())
                         .filter(seat -> (beat.skips() >> seat & 1) != 0)
                         .forEach(skipped::add);
@@ -146,20 +171,23 @@ class StolenTurnsTest {
             String name = accomplice.name();
             var fresh = ProvenKey.of(consortium.keyring().newKey(consortium.newDice()), name, consortium.domain());
             var request = new Act.NewVotingKey.Request(
-                    name, consortium.roster().requireNode(name).votingKey(), fresh);
+                    name, requireNonNull(consortium.roster().requireNode(name).votingKey()), fresh);
             var act = new Act.NewVotingKey(request, consortium.domain().sign(accomplice.identitySigner(), request));
             members.getFirst().replica().receive(accomplice.peer(), new OfferAct(act.toBytes()));
             consortium.after(ofMillis(1300), this::rekey);
         }
     }
 
-    /// Proposes empty blocks whenever it has the turn, and never hands over.
+    /// Proposes empty blocks whenever it has the turn, and names its successor only after 3.5 s.
     private final class Overstayer implements Adversary {
         private final int seat;
+        private final int successor;
+        private int blocks;
         private @Nullable Signed<?> sample;
         private @Nullable ChainEnd end;
 
-        Overstayer(int seat) {
+        Overstayer(int seat, int successor) {
+            this.successor = successor;
             this.seat = seat;
         }
 
@@ -182,9 +210,11 @@ class StolenTurnsTest {
         }
 
         private void propose(@Nullable Nullification opening, Hands hands) {
-            if (end == null) return;
-            long timeMillis = consortium.chain().commitAt(1).timeMillis() + consortium.now().toMillis();
-            BlockHeader next = end.childBlock(timeMillis, List.of(), List.of(), seat, opening)
+            if (end == null || end.proposer() != seat) return;
+            long timeMillis = consortium.chain().commitAt(1).timeMillis()
+                    + consortium.now().toMillis();
+            BlockHeader next = end.childBlock(
+                            timeMillis, List.of(), List.of(), ++blocks < 35 ? seat : successor, opening)
                     .header();
             end = ChainEnd.at(next);
             Plots.tellMembers(hands.propose(requireNonNull(sample), next), hands);
