@@ -173,16 +173,16 @@ def watch_audits(cluster, seconds):
     return unanswered > 0 or max(worst_by_round) > AUDIT_LAG_LIMIT_MS
 
 
-def certifies(cluster):
+def certifies(cluster, gateway=None):
     """Whether a new transfer gets a certified outcome. It overdraws, so the benchmark's balances stay as they are."""
-    gateway = cluster.gateways[-1]
+    gateway = gateway or cluster.gateways[-1]
     transfer = {"id": str(uuid.uuid4()), "from": gateway["bank"] + "-1", "to": "B01-1", "amount": "9000000000.00"}
     request = urllib.request.Request(gateway["url"] + "/v1/transfers?timeout_ms=1000", json.dumps(transfer).encode(),
                                      {"Authorization": "Bearer " + gateway["token"]})
     try:
-        with urllib.request.urlopen(request, timeout=2) as reply:
+        with urllib.request.urlopen(request, timeout=2, context=cluster.tls) as reply:
             return json.load(reply)["status"] == "declined"
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return False
 
 
