@@ -1,11 +1,9 @@
 package meridian.gateway;
 
-import java.util.concurrent.CompletableFuture;
 import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
 import meridian.server.process.Preload;
-import meridian.server.process.Rush;
 import meridian.transport.process.Fatal;
 
 /// Runs a gateway until it is killed, or until one of its banks cannot go on.
@@ -14,13 +12,9 @@ public final class GatewayMain {
 
     public static void main(String[] arguments) throws InterruptedException {
         Launch.serve(arguments, launch -> {
-            Rush.giveWay(Rush::ofGateway);
-            var opened = new CompletableFuture<Void>();
-            Rush.announceOpening(opened);
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
             JsonLog.install(settings.name());
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
-            var _ = process.opened().thenAccept(opened::complete);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
         });
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +35,6 @@ import meridian.server.http.HttpServer;
 import meridian.server.http.Token;
 import meridian.server.metrics.Metrics;
 import meridian.server.process.Resources;
-import meridian.server.process.Rush;
 import meridian.server.process.SettingsFile;
 import meridian.transport.io.IoThreads;
 import meridian.transport.process.KeyFile;
@@ -51,8 +49,6 @@ public final class GatewayProcess implements AutoCloseable {
     private final Resources resources = new Resources();
     private final Map<String, Tenant> tenants = new LinkedHashMap<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-
-    private final List<CompletableFuture<Void>> openings = new ArrayList<>();
 
     private GatewayProcess() {}
 
@@ -93,7 +89,7 @@ public final class GatewayProcess implements AutoCloseable {
         var api = new Api(settings.http().isLoopback(), metrics, banks);
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
-        var host = resources.add(new GatewayHost(Rush::waitWhile));
+        var host = resources.add(new GatewayHost());
         resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
 
         var opening = new LinkedHashMap<HostedBank, Future<HostedGateway>>();
@@ -142,7 +138,6 @@ public final class GatewayProcess implements AutoCloseable {
     private Tenant admit(
             HostedBank bank, HostedGateway hosted, DirectoryFile directory, SaltKeys saltKeys, Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        if (!bank.spare()) openings.add(hosted.opened());
         var tenant =
                 new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
         tenants.put(bank.bank(), tenant);
@@ -177,11 +172,6 @@ public final class GatewayProcess implements AutoCloseable {
         Tenant tenant = tenants.get(bank);
         if (tenant == null) throw new IllegalArgumentException("this process does not host " + bank);
         return tenant.gateway();
-    }
-
-    /// Completes once each bank's gateway that is no spare has become its writer.
-    public CompletableFuture<Void> opened() {
-        return CompletableFuture.allOf(openings.toArray(CompletableFuture<?>[]::new));
     }
 
     /// Completes with the cause when a bank's gateway has stopped by itself.

@@ -1,7 +1,5 @@
 package meridian.node;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -14,7 +12,6 @@ import meridian.node.monitor.Monitor;
 import meridian.node.monitor.NodeMetrics;
 import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
-import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
@@ -24,7 +21,6 @@ import meridian.protocol.roster.Node;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
-import meridian.replica.follower.Follower;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
 import meridian.replica.seat.OrderingSettings;
@@ -32,7 +28,6 @@ import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
 import meridian.server.metrics.Metrics;
 import meridian.server.process.Resources;
-import meridian.server.process.Rush;
 import meridian.server.process.SettingsFile;
 import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
@@ -52,8 +47,6 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
-    private volatile @Nullable Replica replica;
-    private @Nullable Monitor monitor;
 
     private NodeProcess(NodeSettings settings, Genesis genesis) {
         this.settings = settings;
@@ -74,9 +67,7 @@ public final class NodeProcess implements AutoCloseable {
         Signer identity = KeyFile.read(settings.identityKey());
         var access = new Access(settings.http(), settings.tokenFile(), settings.readTokenFile());
         resources.add(FolderLock.acquire(settings.data()).upgraded());
-        // A disk knows no priorities, so giving way means not reading. To the replica that is only a slow disk.
-        FileDisk disk = FileDisk.at(
-                settings.data(), new FileDisk.Hooks(() -> Rush.waitWhile(this::isInTheGatewaysWay), ports::beforeSync));
+        FileDisk disk = FileDisk.at(settings.data(), ports::beforeSync);
         resources.add(disk.files()::closeAll);
         var label = new DataLabel(disk, settings.data(), genesis.hash());
 
@@ -88,18 +79,11 @@ public final class NodeProcess implements AutoCloseable {
         var platform = resources.add(new ThreadPlatform(network, disk, onStop));
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
-        this.replica = replica;
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
-        this.monitor = monitor;
         replica.follower().listen(new Pinning(network, known.height()));
         replica.follower().listen(label);
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
-        replica.follower()
-                .listen(new SpareLabel(disk, replica.follower().blocks().loop(), settings.name()));
-        replica.follower()
-                .putOffLoadingWhile(() ->
-                        Rush.isAtItsHeight() && isSpare() && !replica.catchup().seesLedgerRunning());
         replica.start();
         network.start(ports.wrap(monitor.observing(replica)));
 
@@ -111,34 +95,6 @@ public final class NodeProcess implements AutoCloseable {
                 Level.INFO,
                 "listening on " + listenAddress() + ", with HTTP on "
                         + settings.http().listen());
-    }
-
-    /// Whether nobody waits for this node: the newest committee that it knows of has no seat for it, and it answers
-    /// no reads yet.
-    boolean isSpare() {
-        Replica replica = requireNonNull(this.replica);
-        Follower follower = replica.follower();
-        return follower.blocks().isOpen()
-                && follower.epochs().current().seatOf(settings.name()) == Committee.NO_SEAT
-                && !replica.catchup().isCurrent();
-    }
-
-    /// Whether it is still loading while enough other members vote. Banks then wait for their gateways, not for it.
-    boolean isLateForTheQuorum() {
-        Follower follower = requireNonNull(replica).follower();
-        return follower.blocks().isOpen()
-                && !follower.status().isFollowing()
-                && requireNonNull(monitor).hearsAQuorum();
-    }
-
-    /// Whether it has no state yet, the ledger runs without it, and banks wait for this host's gateways. That takes
-    /// a fresh certificate, so no liar's word can hold it up.
-    boolean isInTheGatewaysWay() {
-        Replica replica = this.replica;
-        return replica != null
-                && !replica.follower().status().isFollowing()
-                && replica.catchup().seesLedgerRunning()
-                && Rush.areGatewaysOpening();
     }
 
     private ReplicaConfig config(Ports ports, Signer identity) {

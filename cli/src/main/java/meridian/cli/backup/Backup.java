@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
-import meridian.node.SpareLabel;
 import meridian.protocol.crypto.Hash;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
@@ -35,7 +34,9 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     private static final List<String> FOLDERS =
             List.of("snapshots", "block-index", "backfill", "blocks", "epochs", "evidence", "");
 
-    private static final Set<String> OF_THIS_NODE_ALONE = Set.of(FolderLock.FILE_NAME, SpareLabel.NAME);
+    /// Release 1.0.0 left an empty file named `spare` in the folder of a node with no seat.
+    private static final Set<String> OF_THIS_NODE_ALONE = Set.of(FolderLock.FILE_NAME, "spare");
+
     private static final Pattern FILE = Pattern.compile("(" + String.join("/|", FOLDERS) + ")[\\w-][\\w.-]*");
 
     /// Copies `data` to `folder`, which must not exist.

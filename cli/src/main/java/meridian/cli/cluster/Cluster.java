@@ -176,11 +176,6 @@ public record Cluster(Path dir, ClusterFile file) {
         return folderOf(process).resolve("listening");
     }
 
-    /// See [meridian.server.process.Rush].
-    Path rushFolder() {
-        return dir.resolve("opening");
-    }
-
     public Path dataOf(Entry process) {
         return dir.resolve(process.data());
     }

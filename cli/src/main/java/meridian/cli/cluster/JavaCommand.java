@@ -26,19 +26,16 @@ final class JavaCommand {
 
     static List<String> of(Cluster cluster, Entry process) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
-        boolean joinsTheRush = isInstalled("setsid") && Priority.joinsTheRush(cluster, process);
         long needed = HeapLabel.neededMebibytes(cluster.dataOf(process), cluster.genesis());
         var flags = new JvmFlags(
-                process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours, joinsTheRush);
+                process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours);
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 
         List<String> words = detached(Priority.niceness(cluster, process));
-        if (Priority.runsWhenIdle(cluster, process)) words.addAll(IdleClass.WRAPPERS);
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
-        if (joinsTheRush) words.add("-Dmeridian.rush=" + cluster.rushFolder());
         StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));
         words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));

@@ -3,14 +3,14 @@ package meridian.cli.cluster;
 import java.util.ArrayList;
 import java.util.List;
 
-/// The JVM flags for one process, from its kind, the size of the ledger and the room on its host.
+/// The JVM flags for one process: its role's set for a host of its own or for a shared one, or the sandbox's small set.
+/// The size of the ledger decides only the heap.
 ///
 /// @param accounts those of the genesis, by which the heap that a node starts with is sized
 /// @param neededMebibytes what a node's heap must be able to grow to: see [meridian.node.HeapLabel]
 /// @param neighbours how many of the cluster's processes run on the host, this one included
-/// @param joinsTheRush see [Priority#joinsTheRush]
 record JvmFlags(
-        ProcessKind kind, long accounts, long neededMebibytes, Machine machine, int neighbours, boolean joinsTheRush) {
+        ProcessKind kind, long accounts, long neededMebibytes, Machine machine, int neighbours) {
     /// Balances, their index and the state tree.
     private static final long STATE_BYTES_PER_ACCOUNT = 30;
 
@@ -28,6 +28,7 @@ record JvmFlags(
     private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final String TOUCH_FIRST = "-XX:+AlwaysPreTouch";
     private static final String TOUCH_WHILE_SERVING = "-Dmeridian.touchHeap=true";
+    /// The compilers leave tens of megabytes with the C library, and a gateway's index hundreds.
     private static final String TRIM_REGULARLY = "-XX:TrimNativeHeapInterval=30000";
     private static final String ZGC = "-XX:+UseZGC";
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
@@ -41,7 +42,7 @@ record JvmFlags(
             "-XX:Tier4CompileThreshold=150000",
             "-XX:Tier4BackEdgeThreshold=400000");
 
-    /// The quick compiler took a quarter of a gateway's start, much of it for code that is not run again.
+    /// The quick compiler took a quarter of a start, much of it for code that is not run again.
     private static final List<String> LESS_QUICK_COMPILING = List.of(
             "-XX:Tier3InvocationThreshold=1000",
             "-XX:Tier3MinInvocationThreshold=500",
@@ -62,25 +63,15 @@ record JvmFlags(
     List<String> list() {
         var flags = new ArrayList<>(COMMON);
         long usual = kind == ProcessKind.GATEWAY ? 384 : 256 + stateMebibytes() * 8 / 5;
-        if (isRoomy()) flags.addAll(roomy(usual));
-        else if (kind == ProcessKind.WATCHER) flags.addAll(compact());
-        else if (isStarved()) flags.addAll(frugal(usual));
-        else if (kind != ProcessKind.GATEWAY)
-            flags.addAll(thrifty(256 + stateMebibytes(), 1536 + stateMebibytes() * 4));
-        else if (joinsTheRush) flags.addAll(thrifty(usual / 2, MAX_GATEWAY_HEAP_MEBIBYTES));
-        else flags.addAll(shortPauses(usual * 2, MAX_GATEWAY_HEAP_MEBIBYTES));
-        if (joinsTheRush && kind == ProcessKind.GATEWAY) flags.addAll(LESS_QUICK_COMPILING);
-        // Vector hashing saves a tenth of a core, but compiling it adds over a second to a crowded restart.
-        if (!joinsTheRush && kind != ProcessKind.GATEWAY && !isStarved()) flags.add(VECTOR_MODULE);
-        if (joinsTheRush || (kind == ProcessKind.WATCHER && !isRoomy() && !isStarved())) flags.addAll(LATE_OPTIMISING);
-        if (isStarved()) flags.addAll(List.of(NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1"));
-        else if (!isRoomy()) {
-            int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
-            flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
-        }
-        // The compilers leave tens of megabytes with the C library, and a gateway's index hundreds.
-        if (IS_LINUX && (kind == ProcessKind.GATEWAY || (!isRoomy() && !isStarved()))) flags.add(TRIM_REGULARLY);
+        flags.addAll(isRoomy() ? roomy(usual) : isStarved() ? small(usual) : shared(usual));
+        if (hashesOnVectors()) flags.add(VECTOR_MODULE);
         return flags;
+    }
+
+    /// It saves a tenth of a core, but compiling it adds over a second to a restart. On a shared host that pays only
+    /// for a watcher, which hashes most and keeps nobody waiting.
+    boolean hashesOnVectors() {
+        return kind != ProcessKind.GATEWAY && (isRoomy() || (kind == ProcessKind.WATCHER && !isStarved()));
     }
 
     /// For making the start-up cache, whose objects must be laid out as in every JVM that reads it.
@@ -88,6 +79,20 @@ record JvmFlags(
         var flags = new ArrayList<>(COMMON);
         flags.addAll(List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:ActiveProcessorCount=2", NO_OPTIMISING_COMPILER));
         flags.addAll(List.of(more));
+        return flags;
+    }
+
+    private List<String> shared(long usualMebibytes) {
+        var flags = new ArrayList<>(switch (kind) {
+            case CORE, STANDBY -> thrifty(256 + stateMebibytes(), 1536 + stateMebibytes() * 4);
+            case GATEWAY -> thrifty(usualMebibytes / 2, MAX_GATEWAY_HEAP_MEBIBYTES);
+            case WATCHER -> compact();
+        });
+        int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
+        flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
+        flags.addAll(LATE_OPTIMISING);
+        flags.addAll(LESS_QUICK_COMPILING);
+        if (IS_LINUX) flags.add(TRIM_REGULARLY);
         return flags;
     }
 
@@ -107,8 +112,8 @@ record JvmFlags(
     }
 
     /// No threads of the collector's own, and no memory touched before it is needed.
-    private List<String> frugal(long usualMebibytes) {
-        return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", maxHeap(usualMebibytes * 2 + 1024));
+    private List<String> small(long usualMebibytes) {
+        return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", maxHeap(usualMebibytes * 2 + 1024), NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1");
     }
 
     /// On a crowded host CPU and memory are scarcer than a pause is harmful. Shenandoah would fill all that it may.
@@ -127,22 +132,16 @@ record JvmFlags(
         return flags;
     }
 
-    /// What a collector needs above the state depends on the rate, and not on the size of the ledger.
+    /// What a collector needs above the state depends on the rate, and not on the size of the ledger. The launcher
+    /// names the best short-pause collector that this JDK has. ZGC's heap is a file, which only the JVM can touch in
+    /// advance.
     private List<String> roomy(long usualMebibytes) {
         long share = Math.min(machine.memoryMebibytes() / 4 / neighbours, MAX_ROOMY_HEAP_MEBIBYTES);
         long heap = Math.max(usualMebibytes + Math.min(usualMebibytes + 1024, MAX_ROOMY_SLACK_MEBIBYTES), share);
-        return shortPauses(heap, heap);
-    }
-
-    /// The launcher names the best short-pause collector that this JDK has. ZGC's heap is a file, which only the JVM
-    /// can touch in advance.
-    private List<String> shortPauses(long mebibytes, long maxMebibytes) {
         var flags = new ArrayList<>(
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
-        flags.addAll(List.of(
-                flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING,
-                "-Xms" + mebibytes + "m",
-                maxHeap(maxMebibytes)));
+        flags.addAll(List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
+        if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);
         return flags;
     }
 

@@ -6,9 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.node.SpareLabel;
 
-/// When a host is short of CPU, the nodes that nobody waits for give way.
+/// Each role's fixed share of a host that is short of CPU.
 final class Priority {
     static final int BACKGROUND = 19;
 
@@ -19,7 +18,6 @@ final class Priority {
     private static final double WATCHERS_WEIGHT = 2.5;
 
     private static final double WEIGHT_PER_STEP = 1.25;
-    private static final int MIN_CORES_TO_DIVIDE = 8;
     private static final int SESSION_TRIES = 20;
     private static final Duration SESSION_RETRY = Duration.ofMillis(25);
 
@@ -32,42 +30,9 @@ final class Priority {
         List<Entry> neighbours = cluster.processesOn(process.host());
         int node = Machine.current().isStarvedBy(neighbours.size()) ? STARVED_NODE : 0;
         if (process.kind() != ProcessKind.WATCHER) return node;
-        if (runsWhenIdle(cluster, process)) return BACKGROUND;
-        long watchers = count(neighbours, ProcessKind.WATCHER);
+        long watchers = neighbours.stream().filter(other -> other.kind() == ProcessKind.WATCHER).count();
         long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
         return Math.clamp(node + steps, node, BACKGROUND);
-    }
-
-    /// Whether it is one of more watchers than their host has cores, beside members. They would always keep every core
-    /// busy, and each of a transfer's many hand-offs would wait for one's time slice, whatever its niceness.
-    static boolean runsWhenIdle(Cluster cluster, Entry process) {
-        List<Entry> neighbours = cluster.processesOn(process.host());
-        int cores = Machine.current().cores();
-        return process.kind() == ProcessKind.WATCHER
-                && cores >= MIN_CORES_TO_DIVIDE
-                && count(neighbours, ProcessKind.WATCHER) > cores
-                && count(neighbours, ProcessKind.CORE) > 0;
-    }
-
-    private static long count(List<Entry> processes, ProcessKind kind) {
-        return processes.stream().filter(process -> process.kind() == kind).count();
-    }
-
-    /// Whether the process sets its own niceness while it starts: see [meridian.server.process.Rush].
-    static boolean joinsTheRush(Cluster cluster, Entry process) {
-        List<Entry> neighbours = cluster.processesOn(process.host());
-        Machine machine = Machine.current();
-        return !machine.isRoomyFor(neighbours.size())
-                && !machine.isStarvedBy(neighbours.size())
-                && process.kind() != ProcessKind.WATCHER
-                && neighbours.stream()
-                        .map(Entry::kind)
-                        .anyMatch(kind -> kind == ProcessKind.CORE || kind == ProcessKind.STANDBY);
-    }
-
-    /// Whether it is a node that had no seat, on a host where banks' gateways would wait for its start-up.
-    static boolean startsLast(Cluster cluster, Entry process) {
-        return joinsTheRush(cluster, process) && SpareLabel.isIn(cluster.dataOf(process));
     }
 
     static void yieldSession(Process background) throws InterruptedException {

@@ -14,15 +14,11 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.server.process.Openings;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
 public final class Startup {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(100);
-
-    /// Even at the lowest priority, starting a node takes a tenth of a four-core host in the seconds that count.
-    private static final Duration GATEWAYS_FIRST = Duration.ofSeconds(9);
 
     /// Counted from the last process that came up, so a large cluster on a small machine has the time it needs.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -66,10 +62,6 @@ public final class Startup {
         Optional<StartupCache> cache = StartupCache.ofThisBuild();
         boolean isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
         if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();
-        launchMissing(wanted.stream()
-                .filter(process -> !Priority.startsLast(cluster, process))
-                .toList());
-        if (wanted.stream().anyMatch(process -> Priority.startsLast(cluster, process))) letGatewaysOpen();
         launchMissing(wanted);
         await(wanted, this::listening);
         if (untilServing) awaitHealthy(wanted);
@@ -81,20 +73,6 @@ public final class Startup {
             boolean isMissing =
                     !started.containsKey(process) && processes.find(process).isEmpty();
             if (isMissing) started.put(process, processes.start(process));
-        }
-    }
-
-    /// A gateway announces its opening before it listens.
-    private void letGatewaysOpen() throws IOException, InterruptedException {
-        List<Entry> gateways =
-                cluster.gatewayProcesses().stream().filter(started::containsKey).toList();
-        var openings = new Openings(cluster.rushFolder());
-        long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < GATEWAYS_FIRST.toNanos()
-                && !gateways.isEmpty()
-                && (listening(gateways).size() < gateways.size() || openings.isAnyUnderWay())) {
-            tend();
-            Thread.sleep(POLL);
         }
     }
 

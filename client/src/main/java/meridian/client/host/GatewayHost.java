@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
 import meridian.transport.network.NetworkThreads;
@@ -14,21 +12,12 @@ import meridian.transport.network.NetworkThreads;
 public final class GatewayHost implements AutoCloseable {
     private static final int SIGNING_THREADS = 3;
 
-    private final RocksResources resources;
+    private final RocksResources resources = new RocksResources();
     private final NetworkThreads threads = new NetworkThreads();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
     private final ExecutorService signers = Executors.newFixedThreadPool(
             SIGNING_THREADS, Thread.ofPlatform().name("signer-", 1).daemon().factory());
     private final List<HostedGateway> gateways = new ArrayList<>();
-
-    public GatewayHost() {
-        resources = new RocksResources();
-    }
-
-    /// For a process that shares its host: see [RocksResources#RocksResources(Consumer)].
-    public GatewayHost(Consumer<BooleanSupplier> beforeChores) {
-        resources = new RocksResources(beforeChores);
-    }
 
     /// Starts a gateway. It takes calls at once, and they wait for its opening.
     ///

@@ -27,7 +27,6 @@ final class IdTable implements AutoCloseable {
 
     private final StoredIds stored;
     private final Preloaded preloaded;
-    private final RocksResources resources;
     private final Executor storing;
     private final long salt;
     private final IdRecords forFinding;
@@ -61,7 +60,6 @@ final class IdTable implements AutoCloseable {
     private IdTable(StoredIds stored, RocksResources resources, IndexSummary summary) {
         this.stored = stored;
         preloaded = new Preloaded(stored);
-        this.resources = resources;
         this.storing = resources.storing();
         this.summary = summary;
         sealed = summary;
@@ -81,7 +79,6 @@ final class IdTable implements AutoCloseable {
             if (summary == null)
                 summary = new IndexSummary(ledger, bank, new SecureRandom().nextLong(), 0, Marker.START);
             var table = new IdTable(stored, resources, summary);
-            if (summary.ids() == 0) stored.beginMerging();
             table.renewFilterIfDue();
             return table;
         } catch (RocksDBException | MalformedException e) {
@@ -241,7 +238,6 @@ final class IdTable implements AutoCloseable {
         building = true;
         builder = Thread.ofPlatform().name("id-filter").daemon().start(() -> {
             try {
-                if (current == null && !awaitQuiet()) return;
                 var next = new IdFilter(summary.ids());
                 long found = stored.fill(next, () -> !closing);
                 if (!closing) adopt(next, stored.fillSince(found, next));
@@ -251,14 +247,6 @@ final class IdTable implements AutoCloseable {
                 damage = e;
             }
         });
-    }
-
-    /// The first filter and any merge that a crash cut short read in proportion to the bank's history, and only save
-    /// time later. So they wait while the host's processes are starting. Says whether the table is still open.
-    private boolean awaitQuiet() throws RocksDBException {
-        resources.putOffChoresWhile(() -> !closing);
-        if (!closing) stored.beginMerging();
-        return !closing;
     }
 
     /// Completes a filter that has the first `found` ids, while writing waits.

@@ -7,8 +7,6 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
@@ -66,8 +64,6 @@ public final class RocksResources implements AutoCloseable {
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
-            // See StoredIds.beginMerging.
-            .setDisableAutoCompactions(true)
             .setLevel0FileNumCompactionTrigger(16)
             .setLevel0SlowdownWritesTrigger(60)
             .setLevel0StopWritesTrigger(90)
@@ -83,16 +79,7 @@ public final class RocksResources implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
 
-    private final Consumer<BooleanSupplier> beforeChores;
-
     public RocksResources() {
-        this(_ -> {});
-    }
-
-    /// `beforeChores` may block to put off heavy work that no call waits for, while the condition that it is given
-    /// holds.
-    public RocksResources(Consumer<BooleanSupplier> beforeChores) {
-        this.beforeChores = beforeChores;
         int cores = Runtime.getRuntime().availableProcessors();
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 2, 3, 8), Priority.LOW);
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 4, 1, 4), Priority.HIGH);
@@ -100,10 +87,6 @@ public final class RocksResources implements AutoCloseable {
 
     Options options() {
         return options;
-    }
-
-    void putOffChoresWhile(BooleanSupplier condition) {
-        beforeChores.accept(condition);
     }
 
     /// The threads that write to RocksDB.

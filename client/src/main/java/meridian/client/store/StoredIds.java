@@ -2,7 +2,6 @@ package meridian.client.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.client.core.IdHash;
@@ -33,11 +32,6 @@ final class StoredIds implements AutoCloseable {
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), folder.toString());
-    }
-
-    /// Lets RocksDB merge its files, which it does not do until then.
-    void beginMerging() throws RocksDBException {
-        database.enableAutoCompaction(List.of(database.getDefaultColumnFamily()));
     }
 
     static @Nullable IndexSummary summaryOf(RocksDB database) throws RocksDBException {

@@ -20,19 +20,18 @@ final class ChannelFile implements Disk.File {
     private final Path path;
     private final FileChannel channel;
     private final OpenFiles files;
-    private final FileDisk.Hooks hooks;
+    private final Runnable beforeSync;
 
-    ChannelFile(Path path, OpenFiles files, FileDisk.Hooks hooks) throws IOException {
+    ChannelFile(Path path, OpenFiles files, Runnable beforeSync) throws IOException {
         this.path = path;
         this.files = files;
-        this.hooks = hooks;
+        this.beforeSync = beforeSync;
         this.channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), SecretFiles.ownerOnly());
         files.opened(this);
     }
 
     @Override
     public void read(long offset, ByteBuffer into) {
-        hooks.beforeRead().run();
         for (long at = offset; into.hasRemaining(); ) {
             long from = at;
             int read = files.attempt("read", path, () -> channel.read(nextStep(into), from));
@@ -71,7 +70,7 @@ final class ChannelFile implements Disk.File {
     public void sync() {
         long startNanos = System.nanoTime();
         files.attempt("sync", path, () -> {
-            hooks.beforeSync().run();
+            beforeSync.run();
             channel.force(false);
             return channel;
         });

@@ -14,36 +14,34 @@ import meridian.transport.process.SecretFiles;
 
 /// A folder of the file system. All that it creates is for its owner alone, since it holds keys and accounts.
 public final class FileDisk implements Disk {
-    /// What runs before each read and each sync of a file. Both may block, and the second counts as the disk's time.
-    public record Hooks(Runnable beforeRead, Runnable beforeSync) {}
-
     private final Path path;
     private final OpenFiles files;
-    private final Hooks hooks;
+    private final Runnable beforeSync;
 
-    private FileDisk(Path path, OpenFiles files, Hooks hooks) {
+    private FileDisk(Path path, OpenFiles files, Runnable beforeSync) {
         this.path = path;
         this.files = files;
-        this.hooks = hooks;
+        this.beforeSync = beforeSync;
     }
 
     /// The folder at `path`, created durably if it is missing.
     public static FileDisk at(Path path) {
-        return at(path, new Hooks(() -> {}, () -> {}));
+        return at(path, () -> {});
     }
 
-    public static FileDisk at(Path path, Hooks hooks) {
-        return new FileDisk(path.toAbsolutePath(), new OpenFiles(), hooks).created();
+    /// The same, with something to run before each sync of a file. It may block, which counts as the disk's time.
+    public static FileDisk at(Path path, Runnable beforeSync) {
+        return new FileDisk(path.toAbsolutePath(), new OpenFiles(), beforeSync).created();
     }
 
     @Override
     public Disk folder(String name) {
-        return new FileDisk(path.resolve(name), files, hooks).created();
+        return new FileDisk(path.resolve(name), files, beforeSync).created();
     }
 
     @Override
     public File open(String name) {
-        return files.attempt("open", path.resolve(name), () -> new ChannelFile(path.resolve(name), files, hooks));
+        return files.attempt("open", path.resolve(name), () -> new ChannelFile(path.resolve(name), files, beforeSync));
     }
 
     @Override

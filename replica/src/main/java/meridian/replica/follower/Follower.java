@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.protocol.chain.Block;
@@ -39,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 /// The pipeline that every role runs, as the rest of a node sees it. Execution has a loop to itself, and the block log
 /// and the snapshots have one each, so no client ever waits for their disk work. Any thread may call these methods.
 public final class Follower implements Part {
-    private static final Duration PUT_OFF_BY = Duration.ofMillis(50);
-
     private final Genesis genesis;
     private final String name;
     private final FollowerSettings settings;
@@ -52,7 +49,6 @@ public final class Follower implements Part {
     private final SnapshotStore snapshots;
     private final Pipeline pipeline;
     private final Recovery recovery;
-    private BooleanSupplier isLoadingPutOff = () -> false;
 
     /// Makes a pipeline that is not started yet.
     ///
@@ -85,24 +81,14 @@ public final class Follower implements Part {
         listeners.add(listener);
     }
 
-    /// Call before [#start]. The condition is first asked once [#epochs] has the stored handovers, and must end.
-    public void putOffLoadingWhile(BooleanSupplier condition) {
-        isLoadingPutOff = condition;
-    }
-
     @Override
     public void start() {
         snapshots.loop().post(snapshots::open);
         blocks.loop().post(() -> {
             blocks.open(epochs());
             learn(blocks.epochs());
-            load();
+            recovery.begin();
         });
-    }
-
-    private void load() {
-        if (isLoadingPutOff.getAsBoolean()) blocks.loop().after(PUT_OFF_BY, this::load);
-        else recovery.begin();
     }
 
     @Override

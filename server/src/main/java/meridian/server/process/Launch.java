@@ -18,7 +18,7 @@ public record Launch(Path settings, @Nullable Path data) {
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
         start.accept(parse(arguments));
         announceListening();
-        Rush.afterwards(HeapToucher::start);
+        HeapToucher.start();
         Thread.currentThread().join();
     }
 

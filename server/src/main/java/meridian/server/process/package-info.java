@@ -1,2 +1,2 @@
-/// How a node or gateway process starts: its arguments, settings, log and share of a crowded host.
+/// How a node or gateway process starts: its arguments, settings, log, native libraries and heap.
 package meridian.server.process;
