@@ -36,7 +36,8 @@ final class JavaCommand {
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
-        StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags()));
+        StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags(flags.hashesOnVectors())));
+        words.addAll(unpackedLibraries());
         words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));
         words.add(isGateway ? GATEWAY_MAIN : isDrill ? DRILL_MAIN : NODE_MAIN);
@@ -84,6 +85,17 @@ final class JavaCommand {
         return Files.readAllLines(list).stream()
                 .map(jar -> Path.of(dist, "lib", jar).toString())
                 .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    /// Without these flags each library unpacks a private copy of itself into the temporary folder at every start.
+    private static List<String> unpackedLibraries() {
+        String dist = System.getProperty("meridian.dist");
+        if (dist == null || !Files.isDirectory(Path.of(dist, "native"))) return List.of();
+        Path folder = Path.of(dist, "native");
+        return List.of(
+                "-Djava.library.path=" + folder,
+                "-Dcom.amazon.corretto.crypto.provider.useExternalLib="
+                        + Files.exists(folder.resolve(System.mapLibraryName("amazonCorrettoCryptoProvider"))));
     }
 
     private static List<String> wordsIn(String variable) {

@@ -63,7 +63,7 @@ record JvmFlags(
     List<String> list() {
         var flags = new ArrayList<>(COMMON);
         long usual = kind == ProcessKind.GATEWAY ? 384 : 256 + stateMebibytes() * 8 / 5;
-        flags.addAll(isRoomy() ? roomy(usual) : isStarved() ? small(usual) : shared(usual));
+        flags.addAll(isRoomy() ? roomy(usual) : isSmall() ? small(usual) : shared(usual));
         if (hashesOnVectors()) flags.add(VECTOR_MODULE);
         return flags;
     }
@@ -71,7 +71,7 @@ record JvmFlags(
     /// It saves a tenth of a core, but compiling it adds over a second to a restart. On a shared host that pays only
     /// for a watcher, which hashes most and keeps nobody waiting.
     boolean hashesOnVectors() {
-        return kind != ProcessKind.GATEWAY && (isRoomy() || (kind == ProcessKind.WATCHER && !isStarved()));
+        return kind != ProcessKind.GATEWAY && (isRoomy() || (kind == ProcessKind.WATCHER && !isSmall()));
     }
 
     /// For making the start-up cache, whose objects must be laid out as in every JVM that reads it.
@@ -105,9 +105,8 @@ record JvmFlags(
         return machine.isRoomyFor(neighbours);
     }
 
-    /// Only the optimising compiler uses the processor's SHA instructions, and an audit is mostly hashing. So a watcher
-    /// keeps it on all but the smallest machines.
-    private boolean isStarved() {
+    /// A watcher must audit at the ledger's full rate, so it takes the small set only on the smallest machines.
+    private boolean isSmall() {
         return machine.isStarvedBy(neighbours) && (kind != ProcessKind.WATCHER || machine.cores() <= SMALL_CORES);
     }
 

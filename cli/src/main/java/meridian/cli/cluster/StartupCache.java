@@ -19,7 +19,8 @@ import meridian.cli.Terminal;
 import meridian.transport.process.SecretFiles;
 import org.apache.commons.io.file.PathUtils;
 
-/// A class data archive for this build: the classes and lambdas that a training run used, parsed and verified.
+/// A class data archive for this build: the classes and lambdas that a training run used, parsed, verified and linked.
+/// A JVM with the vector module refuses linked classes, so a second file has the same ones unlinked.
 ///
 /// Nothing needs it. The launcher names the file after the jars and the JDK, so an upgrade finds none, and a JVM
 /// starts without one that is damaged or does not suit its flags.
@@ -35,10 +36,10 @@ public record StartupCache(Path file) {
     }
 
     /// For a JVM that is about to start.
-    List<String> flags() {
+    List<String> flags(boolean hasVectorModule) {
         if (!exists()) return List.of();
         // The JVM reports as an error that it cannot share its module graph beside the vector module.
-        return List.of("-XX:SharedArchiveFile=" + file, "-XX:+VerifySharedSpaces", "-Xlog:aot*=off,cds*=off");
+        return List.of("-XX:SharedArchiveFile=" + (hasVectorModule ? unlinked() : file), "-XX:+VerifySharedSpaces", "-Xlog:aot*=off,cds*=off");
     }
 
     /// For a first start, which nobody is timing.
@@ -72,26 +73,30 @@ public record StartupCache(Path file) {
             Path work = file.resolveSibling("training");
             if (Files.exists(work)) PathUtils.deleteDirectory(work);
             SecretFiles.createFolder(work);
-            install(train(work));
+            train(work);
+            install(work);
             PathUtils.deleteDirectory(work);
         }
         return file;
     }
 
-    private static Path train(Path work) throws IOException, InterruptedException {
+    private void train(Path work) throws IOException, InterruptedException {
         Path classes = work.resolve("classes");
-        Path made = work.resolve("cache");
         run(
                 work,
                 JavaCommand.product(
                         JvmFlags.forCache("-XX:DumpLoadedClassList=" + classes),
                         TRAINING_MAIN,
                         work.resolve("ledger").toString()));
-        run(
-                work,
-                JavaCommand.product(JvmFlags.forCache(
-                        "-Xshare:dump", "-XX:SharedClassListFile=" + classes, "-XX:SharedArchiveFile=" + made)));
-        return made;
+        for (Path archive : archives()) {
+            run(
+                    work,
+                    JavaCommand.product(JvmFlags.forCache(
+                            "-Xshare:dump",
+                            archive.equals(file) ? "-XX:+AOTClassLinking" : "-XX:-AOTClassLinking",
+                            "-XX:SharedClassListFile=" + classes,
+                            "-XX:SharedArchiveFile=" + work.resolve(archive.getFileName()))));
+        }
     }
 
     private static void run(Path work, List<String> command) throws IOException, InterruptedException {
@@ -110,14 +115,26 @@ public record StartupCache(Path file) {
     }
 
     /// Deleting an older build's cache does not disturb the processes that have it mapped.
-    private void install(Path made) throws IOException {
-        try (var content = FileChannel.open(made)) {
-            content.force(true);
-        }
+    private void install(Path work) throws IOException {
         try (var older = Files.newDirectoryStream(file.getParent(), "meridian-*")) {
             for (Path cache : older) Files.delete(cache);
         }
-        Files.move(made, file, ATOMIC_MOVE);
+        for (Path archive : archives()) {
+            Path made = work.resolve(archive.getFileName());
+            try (var content = FileChannel.open(made)) {
+                content.force(true);
+            }
+            Files.move(made, archive, ATOMIC_MOVE);
+        }
+    }
+
+    /// The last one marks the cache as complete.
+    private List<Path> archives() {
+        return List.of(unlinked(), file);
+    }
+
+    private Path unlinked() {
+        return file.resolveSibling(file.getFileName() + ".unlinked");
     }
 
     private boolean exists() {
