@@ -24,7 +24,12 @@ final class JavaCommand {
 
     private JavaCommand() {}
 
+    /// In a session of its own, so that it outlives this command and its terminal.
     static List<String> of(Cluster cluster, Entry process) throws IOException {
+        return detached(inForeground(cluster, process));
+    }
+
+    static List<String> inForeground(Cluster cluster, Entry process) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
         long needed = HeapLabel.neededMebibytes(cluster.dataOf(process), cluster.genesis());
         var flags = new JvmFlags(
@@ -32,7 +37,7 @@ final class JavaCommand {
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 
-        List<String> words = detached(Priority.niceness(cluster, process));
+        List<String> words = niced(Priority.niceness(cluster, process));
         words.addAll(List.of(JAVA, marker(cluster, process)));
         words.addAll(flags.list());
         words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
@@ -59,15 +64,19 @@ final class JavaCommand {
         List<String> inherited = Stream.of("meridian.dist", "meridian.cache")
                 .map(name -> "-D" + name + "=" + System.getProperty(name))
                 .toList();
-        List<String> words = detached(Priority.BACKGROUND);
+        List<String> words = niced(Priority.BACKGROUND);
         words.addAll(product(inherited, COMMAND_MAIN, command));
-        return words;
+        return detached(words);
     }
 
     /// Both wrappers replace themselves with the JVM, so the pid stays the same.
-    private static List<String> detached(int niceness) {
+    private static List<String> detached(List<String> words) {
+        if (isInstalled("setsid")) words.addFirst("setsid");
+        return words;
+    }
+
+    private static List<String> niced(int niceness) {
         var words = new ArrayList<String>();
-        if (isInstalled("setsid")) words.add("setsid");
         if (isInstalled("nice")) words.addAll(List.of("nice", "-n", "" + niceness));
         return words;
     }

@@ -17,7 +17,8 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.json.Json;
 import meridian.protocol.wire.MalformedException;
 
-/// Starts, finds and stops the processes of a cluster that run on this machine. They outlive the command.
+/// Starts, finds and stops the processes of a cluster that run on this machine. They outlive the command. One that
+/// systemd runs is started and stopped through its [Unit].
 public final class Processes {
     private static final Duration GRACE = Duration.ofSeconds(8);
     private static final Duration EXEC_PATIENCE = Duration.ofSeconds(2);
@@ -31,8 +32,26 @@ public final class Processes {
         this.cluster = cluster;
     }
 
-    /// Starts a process that is not running, and returns at once.
-    public Process start(Entry process) throws IOException {
+    /// Starts a process that is not running.
+    public void start(Entry process) throws IOException {
+        Optional<Unit> unit = Unit.of(cluster, process);
+        if (unit.isPresent()) Unit.start(List.of(unit.get()));
+        else spawn(process);
+    }
+
+    /// Fails if systemd runs this process and would not let this user restart it. The process must be running.
+    public void requireRestartable(Entry process) throws IOException {
+        Unit.start(Unit.of(cluster, List.of(process)));
+    }
+
+    /// Notes the pid that a process is about to have.
+    void expect(Entry process, long pid) throws IOException {
+        Files.deleteIfExists(cluster.listeningFileOf(process));
+        Files.writeString(pidFileOf(process), pid + "\n");
+    }
+
+    /// Starts a process as this one's child, and returns at once.
+    Process spawn(Entry process) throws IOException {
         Files.deleteIfExists(cluster.listeningFileOf(process));
         Process started = new ProcessBuilder(JavaCommand.of(cluster, process))
                 .directory(cluster.folderOf(process).toFile())
@@ -77,6 +96,7 @@ public final class Processes {
     public int stop(List<Entry> processes) throws IOException, InterruptedException {
         List<ProcessHandle> running =
                 processes.stream().flatMap(process -> find(process).stream()).toList();
+        Unit.stop(Unit.of(cluster, processes));
         running.forEach(ProcessHandle::destroy);
         if (!awaitExit(running)) kill(running);
         for (Entry process : processes) Files.deleteIfExists(pidFileOf(process));

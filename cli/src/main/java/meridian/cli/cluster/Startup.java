@@ -25,11 +25,14 @@ public final class Startup {
 
     private final Cluster cluster;
     private final Processes processes;
+    private final Optional<StartupCache> cache = StartupCache.ofThisBuild();
+    private final boolean isFirstStart;
     private final Map<Entry, Process> started = new LinkedHashMap<>();
 
     public Startup(Cluster cluster) {
         this.cluster = cluster;
         this.processes = new Processes(cluster);
+        this.isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
     }
 
     /// Starts those that are not running, and returns once all are serving. On failure it stops what it started.
@@ -53,27 +56,34 @@ public final class Startup {
         awaitHealthy(wanted);
     }
 
-    private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
-        for (Entry process : wanted) {
-            boolean isStoppedGateway = process.kind() == ProcessKind.GATEWAY
-                    && processes.find(process).isEmpty();
-            if (isStoppedGateway) BankTokens.upgrade(cluster, process);
-        }
-        Optional<StartupCache> cache = StartupCache.ofThisBuild();
-        boolean isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
-        if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();
-        launchMissing(wanted);
-        await(wanted, this::listening);
-        if (untilServing) awaitHealthy(wanted);
-        if (cache.isPresent() && !isFirstStart) cache.get().makeInBackground();
+    /// Does all that a start does for a process that is not running, except to launch it.
+    void prepareForSupervisor(Entry process) throws IOException, InterruptedException {
+        prepare(List.of(process));
+        makeCacheInBackground();
     }
 
-    private void launchMissing(List<Entry> wanted) throws IOException {
-        for (Entry process : wanted) {
-            boolean isMissing =
-                    !started.containsKey(process) && processes.find(process).isEmpty();
-            if (isMissing) started.put(process, processes.start(process));
+    private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
+        List<Entry> stopped =
+                wanted.stream().filter(process -> processes.find(process).isEmpty()).toList();
+        prepare(stopped);
+        for (Entry process : stopped) {
+            if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));
         }
+        Unit.start(Unit.of(cluster, stopped));
+        await(wanted, this::listening);
+        if (untilServing) awaitHealthy(wanted);
+        makeCacheInBackground();
+    }
+
+    private void prepare(List<Entry> stopped) throws IOException, InterruptedException {
+        for (Entry process : stopped) {
+            if (process.kind() == ProcessKind.GATEWAY) BankTokens.upgrade(cluster, process);
+        }
+        if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();
+    }
+
+    private void makeCacheInBackground() throws IOException, InterruptedException {
+        if (cache.isPresent() && !isFirstStart) cache.get().makeInBackground();
     }
 
     private void awaitHealthy(List<Entry> wanted) throws IOException, InterruptedException {

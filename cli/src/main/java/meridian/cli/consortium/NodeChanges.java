@@ -89,6 +89,7 @@ final class NodeChanges {
             throws IOException, InterruptedException {
         Predicate<Roster> isInForce = roster -> isDone.test(roster.requireNode(node.name()));
         boolean wasRunning = new Processes(cluster).find(node).isPresent();
+        if (wasRunning) new Processes(cluster).requireRestartable(node);
         try (var nodes = new OwnNodes(cluster)) {
             boolean isPrinted = !isInForce.test(OwnNodes.stateOf(cluster).roster())
                     && nodes.enactWithin(BEFORE_CUT_OFF, own.signed(change));
