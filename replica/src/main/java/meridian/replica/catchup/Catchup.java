@@ -147,11 +147,6 @@ public final class Catchup implements Part {
         return farTicks > 1 && fetcher.target().isFarAheadOf(follower.status());
     }
 
-    /// Whether some peer has shown a certificate of the last few seconds, by this node's clock.
-    public boolean seesLedgerRunning() {
-        return Math.abs(loop.wallMillis() - fetcher.target().timeMillis()) < FRESH.toMillis();
-    }
-
     public CatchupStatus status() {
         Peer.Node source = fetcher.source();
         return new CatchupStatus(
