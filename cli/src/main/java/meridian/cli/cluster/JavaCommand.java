@@ -32,8 +32,7 @@ final class JavaCommand {
     static List<String> inForeground(Cluster cluster, Entry process) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
         long needed = HeapLabel.neededMebibytes(cluster.dataOf(process), cluster.genesis());
-        var flags = new JvmFlags(
-                process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours);
+        var flags = new JvmFlags(process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours);
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
 

@@ -9,8 +9,7 @@ import java.util.List;
 /// @param accounts those of the genesis, by which the heap that a node starts with is sized
 /// @param neededMebibytes what a node's heap must be able to grow to: see [meridian.node.HeapLabel]
 /// @param neighbours how many of the cluster's processes run on the host, this one included
-record JvmFlags(
-        ProcessKind kind, long accounts, long neededMebibytes, Machine machine, int neighbours) {
+record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine machine, int neighbours) {
     /// Balances, their index and the state tree.
     private static final long STATE_BYTES_PER_ACCOUNT = 30;
 
@@ -83,11 +82,12 @@ record JvmFlags(
     }
 
     private List<String> shared(long usualMebibytes) {
-        var flags = new ArrayList<>(switch (kind) {
-            case CORE, STANDBY -> thrifty(256 + stateMebibytes(), 1536 + stateMebibytes() * 4);
-            case GATEWAY -> thrifty(usualMebibytes / 2, MAX_GATEWAY_HEAP_MEBIBYTES);
-            case WATCHER -> compact();
-        });
+        var flags = new ArrayList<>(
+                switch (kind) {
+                    case CORE, STANDBY -> thrifty(256 + stateMebibytes(), 1536 + stateMebibytes() * 4);
+                    case GATEWAY -> thrifty(usualMebibytes / 2, MAX_GATEWAY_HEAP_MEBIBYTES);
+                    case WATCHER -> compact();
+                });
         int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
         flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
         flags.addAll(LATE_OPTIMISING);
@@ -112,7 +112,13 @@ record JvmFlags(
 
     /// No threads of the collector's own, and no memory touched before it is needed.
     private List<String> small(long usualMebibytes) {
-        return List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xms96m", maxHeap(usualMebibytes * 2 + 1024), NO_OPTIMISING_COMPILER, "-XX:ActiveProcessorCount=1");
+        return List.of(
+                "-XX:+UseSerialGC",
+                "-Xmn32m",
+                "-Xms96m",
+                maxHeap(usualMebibytes * 2 + 1024),
+                NO_OPTIMISING_COMPILER,
+                "-XX:ActiveProcessorCount=1");
     }
 
     /// On a crowded host CPU and memory are scarcer than a pause is harmful. Shenandoah would fill all that it may.
@@ -132,14 +138,15 @@ record JvmFlags(
     }
 
     /// What a collector needs above the state depends on the rate, and not on the size of the ledger. The launcher
-    /// names the best short-pause collector that this JDK has. ZGC's heap is a file, which only the JVM can touch in
-    /// advance.
+    /// names the best short-pause collector that this JDK has. ZGC's heap is a file, which only the JVM can
+    /// touch in advance.
     private List<String> roomy(long usualMebibytes) {
         long share = Math.min(machine.memoryMebibytes() / 4 / neighbours, MAX_ROOMY_HEAP_MEBIBYTES);
         long heap = Math.max(usualMebibytes + Math.min(usualMebibytes + 1024, MAX_ROOMY_SLACK_MEBIBYTES), share);
         var flags = new ArrayList<>(
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
-        flags.addAll(List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
+        flags.addAll(
+                List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);
         return flags;
     }

@@ -30,7 +30,9 @@ final class Priority {
         List<Entry> neighbours = cluster.processesOn(process.host());
         int node = Machine.current().isStarvedBy(neighbours.size()) ? STARVED_NODE : 0;
         if (process.kind() != ProcessKind.WATCHER) return node;
-        long watchers = neighbours.stream().filter(other -> other.kind() == ProcessKind.WATCHER).count();
+        long watchers = neighbours.stream()
+                .filter(other -> other.kind() == ProcessKind.WATCHER)
+                .count();
         long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
         return Math.clamp(node + steps, node, BACKGROUND);
     }

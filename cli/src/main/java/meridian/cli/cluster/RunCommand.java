@@ -16,7 +16,9 @@ import picocli.CommandLine.Parameters;
 /// A JVM cannot replace itself with another. So this prints the process's folder, its log and the words of its command,
 /// one on each line, and the `meridian` script replaces itself with that command.
 @AutoService(Subcommand.class)
-@Command(name = "run", description = "Become a node or gateway, in the foreground. This is for a supervisor, such as systemd.")
+@Command(
+        name = "run",
+        description = "Become a node or gateway, in the foreground. This is for a supervisor, such as systemd.")
 public final class RunCommand implements Subcommand {
     @Mixin
     ClusterOption dir = new ClusterOption();
@@ -24,7 +26,10 @@ public final class RunCommand implements Subcommand {
     @Parameters(paramLabel = "NAME", description = "Such as core-3 or gateway-1.")
     String name = "";
 
-    @Option(names = "--unit", paramLabel = "U", description = "The systemd unit that runs this. Other commands then stop and start the process through it.")
+    @Option(
+            names = "--unit",
+            paramLabel = "U",
+            description = "The systemd unit that runs this. Other commands then stop and start the process through it.")
     @Nullable
     String unit;
 

@@ -63,8 +63,9 @@ public final class Startup {
     }
 
     private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
-        List<Entry> stopped =
-                wanted.stream().filter(process -> processes.find(process).isEmpty()).toList();
+        List<Entry> stopped = wanted.stream()
+                .filter(process -> processes.find(process).isEmpty())
+                .toList();
         prepare(stopped);
         for (Entry process : stopped) {
             if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));

@@ -39,7 +39,10 @@ public record StartupCache(Path file) {
     List<String> flags(boolean hasVectorModule) {
         if (!exists()) return List.of();
         // The JVM reports as an error that it cannot share its module graph beside the vector module.
-        return List.of("-XX:SharedArchiveFile=" + (hasVectorModule ? unlinked() : file), "-XX:+VerifySharedSpaces", "-Xlog:aot*=off,cds*=off");
+        return List.of(
+                "-XX:SharedArchiveFile=" + (hasVectorModule ? unlinked() : file),
+                "-XX:+VerifySharedSpaces",
+                "-Xlog:aot*=off,cds*=off");
     }
 
     /// For a first start, which nobody is timing.

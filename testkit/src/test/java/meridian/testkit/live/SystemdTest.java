@@ -52,8 +52,10 @@ class SystemdTest {
         Files.setPosixFilePermissions(
                 Files.writeString(root.resolve("systemctl"), MOCK), PosixFilePermissions.fromString("rwx------"));
         environment = Map.of(
-                "PATH", root + ":" + System.getenv("PATH"),
-                "PACKAGE", Path.of("..").toRealPath().toString());
+                "PATH",
+                root + ":" + System.getenv("PATH"),
+                "PACKAGE",
+                Path.of("..").toRealPath().toString());
     }
 
     @Test
@@ -83,7 +85,9 @@ class SystemdTest {
             assertRunsUnderItsUnit(live, STOP, START);
 
             run("down core-1").succeeded();
-            assertTrue(new Processes(live.files()).find(live.files().node("core-1")).isEmpty());
+            assertTrue(new Processes(live.files())
+                    .find(live.files().node("core-1"))
+                    .isEmpty());
             run("start core-1").succeeded();
             assertRunsUnderItsUnit(live, STOP, START);
         }
