@@ -49,8 +49,11 @@ These are argued, and not run.
 - **Ordering waits on the evidence loop.** A member's votes are dropped while its share there is full. Two members that send
   nothing but forgeries should need about a third of that share's four seconds for each round of checks.
 
-## Two seeds, run again on the builds where they failed
+## Three seeds, run again on the builds where they failed
 
 - **89411.** All six peers answered the restarted member, and none had received a vote of its beyond the old image. So no fence
   could have noticed, and the fault had promised what it did not set up. It now waits for a later vote to be delivered.
+- **3099** took 8.2 s to resume. After failed views the timeout was 2 s, which is longer than a turn. One member of a bare quorum
+  had left the view, and the other two passed the turn back and forth, each time with a fresh timeout. No liar is needed, and
+  in `UnfinishedTurnsTest` the view had not ended after 20 s. A clock that runs until the last block is final ends it within 4 s.
 - **1111** fails just before `c2e292a`, which compares the parents of proposals that no member admitted, and passes with it.
