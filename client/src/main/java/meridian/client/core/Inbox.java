@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /// Carries calls from any thread to the loop. It is bounded, and every call is either run or turned away, also when
 /// the gateway stops.
 ///
+/// A write that is turned away here was never looked at, so it is `pending`, and its caller must send it again for as
+/// long as it takes. Only the loop can shed load for good, by refusing. So the bound is far above any burst.
+///
 /// While a gateway waits to sign its next batch, writes pile up here without waking it.
 final class Inbox {
     /// The loop turns to its other work, such as certificates, after this much.
@@ -45,7 +48,7 @@ final class Inbox {
 
     Inbox(Loop loop, ClientSettings settings, Runnable afterTurn) {
         this.loop = loop;
-        maxWeight = settings.maxQueuedOperations() + Gateway.MAX_SUBMISSION;
+        maxWeight = settings.maxQueuedOperations() + Writes.WAITING_BEYOND_QUEUE;
 
         this.afterTurn = afterTurn;
     }

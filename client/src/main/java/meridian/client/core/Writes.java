@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /// A refusal says that this attempt was never sent. It also tells the caller that the gateway knows of no other, so one
 /// that has just woken looks first, and one that has seen another's work says `pending` in its place.
 final class Writes {
-    /// Beyond those queued: room for a full window, and for retries that wait on it.
-    private static final int WAITING_BEYOND_QUEUE = 500_000;
+    /// Beyond those queued: room for a full window, for retries that wait on it, and for what piles up while the
+    /// gateway's process is paused and while it then looks. That is three seconds of the largest bank in an overload.
+    static final int WAITING_BEYOND_QUEUE = 1_000_000;
 
     /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
     private static final int INDEX_SLACK = 5;
