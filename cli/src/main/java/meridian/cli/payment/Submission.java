@@ -1,5 +1,6 @@
 package meridian.cli.payment;
 
+import meridian.client.Reasons;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,7 +32,11 @@ final class Submission {
     private static final int MAX_IN_FLIGHT = 150_000;
 
     private static final Duration WAIT = Duration.ofSeconds(5);
-    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(200);
+
+    /// What a gateway's `Retry-After` asks for after a refusal.
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
     private static final long LOOK_AGAIN_MS = 50;
 
     /// Not `refused`: an earlier run of the same file may have sent it.
@@ -118,6 +123,13 @@ final class Submission {
         return latest.besideOpenAttempt();
     }
 
+    /// Goes by the reason, since a refusal behind an open attempt is kept as pending.
+    static Duration pauseAfter(int failures, Answer answer) {
+        boolean wasTurnedAway = answer.status() == Status.REFUSED || answer.reason().equals(Reasons.OVERLOADED);
+        Duration grown = FIRST_PAUSE.multipliedBy(failures);
+        return wasTurnedAway || grown.compareTo(LONGEST_PAUSE) > 0 ? LONGEST_PAUSE : grown;
+    }
+
     private record Chunk(int number, int[] rows) {}
 
     /// Several chunks are under way at once, and each is sent until none of it is open. The gateway lets none overtake
@@ -155,11 +167,11 @@ final class Submission {
         private int settle(Chunk chunk) {
             int[] open = chunk.rows;
             try {
-                while (!isGivenUp) {
-                    open = attempt(chunk.number, open);
+                for (int failures = 1; !isGivenUp; failures++) {
+ open = attempt(chunk.number, open);
                     if (open.length == 0) break;
                     if (System.nanoTime() - progressNanos > patience.toNanos()) isGivenUp = true;
-                    else Thread.sleep(PAUSE);
+                    else Thread.sleep(pauseAfter(failures, latestAnswer(open[0])));
                 }
             } catch (InterruptedException e) {
                 isGivenUp = true;

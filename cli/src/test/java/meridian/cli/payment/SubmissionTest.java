@@ -2,6 +2,7 @@ package meridian.cli.payment;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import meridian.client.Reasons;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,18 @@ class SubmissionTest {
     }
 
     private final List<String> attempts = new ArrayList<>();
+
+    @Test
+    void pausesGrowWithEachFailureAndLastASecondAfterARefusal() {
+        Answer timeout = Answer.uncertified(Status.PENDING, Reasons.TIMEOUT);
+        Answer refused = Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED);
+
+        assertEquals(200, Submission.pauseAfter(1, timeout).toMillis());
+        assertEquals(600, Submission.pauseAfter(3, timeout).toMillis());
+        assertEquals(1000, Submission.pauseAfter(50, timeout).toMillis());
+        assertEquals(1000, Submission.pauseAfter(1, refused).toMillis());
+        assertEquals(1000, Submission.pauseAfter(1, refused.besideOpenAttempt()).toMillis());
+    }
 
     @Test
     void aRowIsRefusedOnlyIfEveryAttemptWas() throws InterruptedException {
