@@ -104,7 +104,7 @@ final class Download {
     private void store(Arrival chunk) {
         open.removeIf(request -> request.peer().equals(chunk.peer()) && request.index() == chunk.index());
         if (!missing.get(chunk.index())) return;
-        file.add(chunk.index(), chunk.bytes());
+        file.addUnpacked(chunk.index(), chunk.bytes());
         missing.clear(chunk.index());
     }
 

@@ -270,17 +270,26 @@ final class StateTransfer {
         download = null;
         progress = null;
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());
+        if (asked == null && context.status().isFollowing())
+            market.best(this::isWanted).filter(market::isWidelyHeld).ifPresent(this::askForManifest);
         loadIfQuicker();
     }
 
-    /// Replay may have come so close to a fetched snapshot that loading it would take longer.
+    /// Replay may have come so close to a fetched snapshot that loading it would take longer. Nor is one loaded that
+    /// the next is sure to replace.
     private void loadIfQuicker() {
         FollowerStatus status = context.status();
         SnapshotOffer held = newestHeld();
         boolean canReplay = status.isFollowing() && !fetcher.nextBlockIsGone();
-        if (held.height() <= status.executedHeight()) return;
+        if (held.height() <= status.executedHeight() || (status.isFollowing() && expectsNewer())) return;
         if (!canReplay || held.work() - status.work() >= transferWork() / 2)
             context.follower().jumpTo(held.height());
+    }
+
+    private boolean expectsNewer() {
+        return download != null
+                ? market.isWidelyHeld(download.height()) && !crawls
+                : asked != null && market.isWidelyHeld(asked.height());
     }
 
     private SnapshotOffer newestHeld() {

@@ -96,11 +96,20 @@ public final class SnapshotFile implements AutoCloseable {
     }
 
     public void add(int index, byte[] chunk) {
-        scan();
-        offsets.put(index, end);
         byte[] packed = ChunkPacking.pack(chunk);
-        if (packed == null) writeFrame(index, chunk);
-        else writeFrame(index | PACKED, packed);
+        if (packed == null) addUnpacked(index, chunk);
+        else addFrame(index | PACKED, packed);
+    }
+
+    /// For a node that is shorter of CPU than of disk.
+    public void addUnpacked(int index, byte[] chunk) {
+        addFrame(index, chunk);
+    }
+
+    private void addFrame(int label, byte[] content) {
+        scan();
+        offsets.put(label & ~PACKED, end);
+        writeFrame(label, content);
         if (end - syncedEnd >= SYNC_BYTES) sync();
     }
 
