@@ -89,6 +89,12 @@ public final class Replica implements Part {
         return !(from instanceof Peer.Gateway && lane == Lane.DATA && catchup.isFarBehind());
     }
 
+    /// Blocks, states and the offers of them come from nodes, on the other lanes.
+    @Override
+    public boolean isUrgent(Peer from, Lane lane) {
+        return (from instanceof Peer.Node && lane != Lane.VOTES) || !catchup.isFarBehind();
+    }
+
     @Override
     public void connected(Peer peer) {
         for (Part part : parts) part.connected(peer);

@@ -89,6 +89,11 @@ public final class Monitor {
             }
 
             @Override
+            public boolean isUrgent(Peer from, Lane lane) {
+                return receiver.isUrgent(from, lane);
+            }
+
+            @Override
             public void connected(Peer peer) {
                 receiver.connected(peer);
             }

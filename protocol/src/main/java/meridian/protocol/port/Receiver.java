@@ -14,6 +14,12 @@ public interface Receiver {
         return true;
     }
 
+    /// Whether what this peer sends on this lane must be read as it comes. If not, it is read a few times a second,
+    /// since waking for a small message costs more than the message does.
+    default boolean isUrgent(Peer from, Lane lane) {
+        return true;
+    }
+
     default void connected(Peer peer) {}
 
     /// A hint that the peer is gone, which may be wrong.

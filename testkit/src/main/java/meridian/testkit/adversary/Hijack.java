@@ -102,6 +102,11 @@ public final class Hijack {
             }
 
             @Override
+            public boolean isUrgent(Peer from, Lane lane) {
+                return honest.isUrgent(from, lane);
+            }
+
+            @Override
             public void connected(Peer peer) {
                 honest.connected(peer);
             }

@@ -33,6 +33,7 @@ class BehindTest {
         Consortium consortium = busy(plan(31));
         SimNode member = consortium.voters().getLast();
         var gateway = new Peer.Gateway(0, 1);
+        var peer = new Peer.Node(consortium.voters().getFirst().name());
         var starved = consortium
                 .network()
                 .drop(sent -> sent.isTo(member)
@@ -44,10 +45,13 @@ class BehindTest {
                 .within(ofSeconds(5))
                 .await("it to decline batches", () -> !member.replica().wants(gateway, Lane.DATA));
         assertTrue(member.replica().wants(gateway, Lane.QUERIES));
+        assertFalse(member.replica().isUrgent(peer, Lane.VOTES));
+        assertTrue(member.replica().isUrgent(peer, Lane.BULK));
 
         starved.end();
         awaitCurrent(consortium, ofSeconds(5), List.of(member));
         assertTrue(member.replica().wants(gateway, Lane.DATA));
+        assertTrue(member.replica().isUrgent(peer, Lane.VOTES));
     }
 
     @Test

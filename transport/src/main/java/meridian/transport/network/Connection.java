@@ -41,6 +41,8 @@ final class Connection extends ByteToMessageDecoder {
     private static final long TICK_MILLIS = 500;
 
     private static final int SILENT_TICKS = 6;
+
+    private static final long UNHURRIED_MILLIS = 100;
     private static final int HANDSHAKE_TICKS = 20;
 
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
@@ -329,6 +331,15 @@ final class Connection extends ByteToMessageDecoder {
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes(); // The inherited version would also read on while reading is paused.
         chargeBuffers();
+        Remote from = remote;
+        if (from == null || !channel.config().isAutoRead()) return;
+        if (!endpoint.receiver().isUrgent(from.hello.sender(), handshake.lane())) readLater();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void readLater() {
+        channel.config().setAutoRead(false);
+        channel.eventLoop().schedule(() -> channel.config().setAutoRead(true), UNHURRIED_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
