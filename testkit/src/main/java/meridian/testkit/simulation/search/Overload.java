@@ -3,6 +3,7 @@ package meridian.testkit.simulation.search;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import meridian.protocol.message.ClientMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,12 @@ public final class Overload {
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
 
     /// At least three times what such a ledger certifies.
-    private static final int TRANSFERS_PER_SECOND = 12_000;
+    private static final int TRANSFERS_PER_SECOND = 25_000;
+
+    /// Gateways' questions grow with their number, and a member's means of answering do not.
+    private static final int ALL_BANKS = 30;
+
+    
 
     private static final int LIGHT_CALLS_PER_SECOND = 4;
     private static final Duration CALL_PAUSE = ofMillis(20);
@@ -45,22 +51,38 @@ public final class Overload {
 
     private final Dice dice;
     private final Consortium consortium;
+    private final boolean isCrowded;
     private boolean isOver;
 
     public Overload(long seed) {
         dice = new Dice(seed).fork().fork().fork();
-        int replyBytes = (int) dice.scale(32 << 10, 96 << 10);
+        isCrowded = isCrowded(seed);
+        int replyBytes = (int) dice.scale(32 << 10, 128 << 10);
         consortium = Simulation.withSeed(seed)
                 .cores(dice.chance(0.7) ? 4 : 7)
-                .banks(4 + dice.nextInt(5))
+                .banks(isCrowded ? ALL_BANKS : 4 + dice.nextInt(5))
                 .sites(1 + dice.nextInt(4))
                 .tuned(tuning -> tuning.with(Tuning.SMALL.follower().withSizes(5_000, 1, replyBytes))
-                        .with(ClientSettings.DEFAULT
-                                .withMaxBatchOperations(20)
-                                .withWindowBatches((int) dice.scale(8, 24))
-                                .withMaxQueuedOperations(200)))
+                        .with(clientSettings()))
                 .found();
         consortium.network().setWeather(Weather.CALM.withQueue((int) dice.scale(64, 1024)));
+    }
+
+    /// Together the gateways can have about as much under way, however many they are.
+    private ClientSettings clientSettings() {
+        return ClientSettings.DEFAULT
+                .withMaxBatchOperations(isCrowded ? 20 : 40)
+                .withWindowBatches((int) (isCrowded ? dice.scale(4, 8) : dice.scale(8, 32)))
+                .withMaxQueuedOperations(isCrowded ? 50 : 500);
+    }
+
+    /// One seed in 20 plays it with a few banks, and one in 40 with all, which takes several times as long.
+    static boolean isPlayedBy(long seed) {
+        return seed % 20 == 7 || isCrowded(seed);
+    }
+
+    private static boolean isCrowded(long seed) {
+        return seed % 40 == 37;
     }
 
     public Consortium consortium() {
@@ -74,11 +96,12 @@ public final class Overload {
         consortium.awaitService();
 
         List<SimNode> troubled = dice.some(consortium.committee().faults() + 1, consortium.members());
-        troubled.stream().skip(1).forEach(node -> node.limitCores(0.4 + dice.nextDouble(0.4), COSTS));
+        troubled.stream().skip(1).forEach(node -> node.limitCores(0.3 + dice.nextDouble(0.4), COSTS));
         stutter(troubled.getFirst());
         consortium.banks().forEach(this::flood);
+        if (isCrowded) missResults();
         consortium.note("an overload begins");
-        consortium.runFor(dice.millis(3000, 8000));
+        consortium.runFor(isCrowded ? dice.millis(8000, 12_000) : dice.millis(3000, 8000));
         consortium.hosts().forEach(Host::requireBoundedMemory);
         isOver = true;
         troubled.getFirst().resume();
@@ -94,6 +117,13 @@ public final class Overload {
             node.resume();
             consortium.after(dice.millis(100, 1000), () -> stutter(node));
         });
+    }
+
+    /// A busy gateway drops what has waited too long, and must then ask for the results. Work is free on the gateways
+    /// here, so the network drops those for them.
+    private void missResults() {
+        double share = 0.2 + dice.nextDouble(0.4);
+        consortium.network().drop(envelope -> !isOver && envelope.carries(ClientMessage.Executed.class) && dice.chance(share));
     }
 
     private void flood(SimBank bank) {

@@ -23,10 +23,7 @@ public final class RandomRun {
     private static final int EXTENDED_EVERY = 20;
 
     private static final int EXTENDED_REMAINDER = 11;
-    /// One seed in this many first plays an [Overload], on a consortium of its own.
-    private static final int OVERLOAD_EVERY = 20;
-
-    private static final int OVERLOAD_REMAINDER = 7;
+    
     /// Likewise for the seeds in which a bank also pays by pacs.008.
     private static final int MESSAGES_EVERY = 22;
     private static final int MESSAGES_REMAINDER = 2;
@@ -63,7 +60,7 @@ public final class RandomRun {
     ///
     /// @throws AssertionError if a promise is broken or anything throws, with the command that repeats it
     public static Counts run(long seed) {
-        if (seed % OVERLOAD_EVERY == OVERLOAD_REMAINDER) {
+        if (Overload.isPlayedBy(seed)) {
             var overload = new Overload(seed);
             Plot.FAULTS.explaining(seed, overload.consortium(), () -> {
                 overload.play();
