@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// that has just woken looks first, and one that has seen another's work says `pending` in its place.
 final class Writes {
     /// Beyond those queued: room for a full window, for retries that wait on it, and for what piles up while the
-    /// gateway's process is paused and while it then looks. That is three seconds of the largest bank in an overload.
+    /// gateway's process is paused and while it then looks.
     static final int WAITING_BEYOND_QUEUE = 1_000_000;
 
     /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
