@@ -302,7 +302,9 @@ final class Connection extends ByteToMessageDecoder {
 
     private void chargeBuffers() {
         Remote peer = remote;
-        long heldBytes = closeReason != null ? 0 : unsentBytes + channel.bytesBeforeWritable() + actualReadableBytes();
+        // A closed channel says that it is endlessly far from writable.
+        boolean isClosed = closeReason != null || !channel.isActive();
+        long heldBytes = isClosed ? 0 : unsentBytes + channel.bytesBeforeWritable() + actualReadableBytes();
         long bytes = heldBytes < FREE_BUFFER_BYTES ? 0 : heldBytes;
         if (peer == null || bytes == chargedBytes) return;
         if (chargedBytes == 0 && !endpoint.directory().isOneOfMany(peer.hello.sender())) return;
