@@ -5,7 +5,7 @@
 `testkit/drills/overload` runs seven members, 15 million accounts and the benchmark on ten cores. For a minute it offers over
 three times what is certified, while two members are starved of CPU and a third is paused for 0.3 s in every second. Then the load
 falls to 20,000/s, and the starved members stay starved. The aim: that load is served within 5 s, and every member is current within
-20 s, in ten runs of ten. **That is not met yet.** The last section has the cause.
+20 s, in ten runs of ten. **That is met with a core for each starved member, and missed with one core for both.** The last section has the runs.
 
 The release, on a busy machine, one run each:
 
@@ -43,11 +43,24 @@ stands for 200, so that a few thousand a second overload a ledger. The first sca
 transfers, and a light load was then an overload too. Replies of 512 KB were wrong in the same way, since a task keeps the share of the
 cores that it began with. With both corrected, 60 seeds of 60 pass.
 
-**The plot does not find the stuck overload.** With the bound on searches and the gateway's back-off removed, 24 seeds of 24 passed, and
-so they did with the shedding of batches and the doubling of timeouts removed. A guess: its gateways seldom miss a result, and eight
-banks' searches are too few to fill a member. Scenarios in `BehindTest` hold those cures instead.
+The rate (25,000/s to 12,000), the gateways' windows and the least share of a core (0.3 to 0.4) had been eased along with those
+corrections, for no such reason. They are restored, and seed 87 then failed: a member with 0.38 cores asked for each block's batches
+every 50 ms, 650 times in all, and read 2,900 copies for 20 s, with its peers' offers queued behind them. `Wants` now repeats a request
+only for the first four blocks.
 
-## What is still missed
+**Finding the stuck overload** took three things that the plot lacked. The searches' cost was not among them.
+
+| Plot | With the cures | Without the bound on searches and the gateway's back-off |
+|---|---|---|
+| 4 to 8 banks | Passes | 24 of 24 pass |
+| 30 banks, whose results are lost once, for up to 1 s | 8 of 8 pass | 8 of 8 pass |
+| 30 banks, with a fifth to three fifths of the pushes lost throughout an overload of 8 to 12 s | 12 of 12 pass | 2 of 6 fail |
+
+A gateway gives a search 5 s, so the ledger sticks only once a member's queue is that long, and that takes many gateways that keep
+asking for several seconds. Thirty banks with the windows of eight failed with the cures too: the first second lets in over 5 s of
+work, so that plot divides the windows among the banks. A short, steep overload on a ledger with large windows is not cured.
+
+## Resends, and the starved members
 
 On a quiet machine with three drills side by side, 800,000/s against 153,000 to 262,000/s certified:
 
@@ -60,13 +73,38 @@ On a quiet machine with three drills side by side, 800,000/s against 153,000 to 
 
 No answer was wrong in any run.
 
-**Resends keep the overload alive.** A gateway that cannot say `refused` says `pending: overloaded`, and its caller must then resend
-until the transfer is certified. The benchmark does so at up to twice the bank's rate, with no back-off, which adds to the gateway's work.
-Those twelve runs had 15 to 76 million resends, and where it lasted the ledger went on certifying about 200,000/s of them: the load was not light.
-A gateway whose ticks were late took itself for frozen and answered so, but curing that did not end it. The next suspect is the
-gateway's inbox, which answers so when it is full. The variant of the benchmark was taken out again, because a transfer that is
-answered so may have been admitted, and because it hides what a bank would meet. A reason of its own for "this attempt was never
-looked at" would let a caller drop a first attempt safely.
+That rate was under three times some runs' capacity, and the default had become one core each. Both are restored: 900,000/s, one core.
 
-**Half a core is too little for 20 s.** Fetching the state took 7 to 14 s there and loading it 3 to 6 s, and under overload the newest
-snapshot is over 10 s old, so one or two such rounds and a replay follow.
+**A pending write is load that cannot be shed.** Its caller must send it until it is certified, and those twelve runs had 15 to 76
+million resends. So the gateway must look at every write, however late. Counters at each place that answers `pending` showed where it
+did not. The benchmark's JVM, which hosts the gateways, stands still for over 250 ms several times in a run.
+
+| With | Runs | Resends | Served after |
+|---|---|---|---|
+| A woken gateway holds writes until it has looked, and the benchmark backs off | 3 | 0.08 to 1.6 million. Every first `pending` came from the full inbox | 1, 4 and 17 s |
+| And room for 1.1 million operations in the inbox and among waiting callers, from 0.2 and 0.6 | 15 | None in 8, at most 1.0 million | 1 to 5 s |
+
+Refusing at the inbox without a look was rejected: it would refuse ids that are paid.
+
+**A starved member's CPU goes into waking up.** Of its 50% of a core, the threads that read gateways and votes took about 15 points,
+ordering and evidence 6, the compilers 6, the collector 3, and catching up about 15. Much of its code never reaches the optimising compiler.
+
+| Change | By itself | Kept |
+|---|---|---|
+| Read gateways and votes every 100 ms while far behind | Those threads fell from about 15 points to 11, in one busy run each | Yes |
+| Store fetched chunks unpacked | Packing had 102 of the snapshot loop's 284 samples. Not timed alone | Yes |
+| Do not load a state when a newer is sure to come | Not timed alone. The newer is often offered a second too late | Yes |
+| Drop proposals, votes and COMMITs while far behind | First current after 31 and 32 s. Its ordering no longer knew that it lagged, and in seed 387 it led a turn | No |
+| And count as far behind from 1 s until level | First current after 29 to 35 s | No |
+
+| Starved members | Runs | Passed | Served after | All current after |
+|---|---|---|---|---|
+| One core each | 10 | 10 | 1 to 5 s | 0 to 5.1 s in eight, 17.1 and 19.8 s in two |
+| One core for both | 2 | 0 | 1 and 2 s | Over 29 s. Current for a moment after 22 to 26 s |
+
+The margins are thin: two runs were served after just 5 s. These runs came before the change to `Wants`.
+
+**Half a core is too little for 20 s.** There a fetch takes 4 to 14 s and a load 3 s, the newest snapshot is about 10 s old, and the
+replay takes 7 to 17 s. Once level, the member must check every live batch, and falls behind again. Left to try: build the state from
+the chunks as they come, which would hash it once and not twice, and let a member that is too slow follow certified blocks with its
+ordering knowing so.
