@@ -1,6 +1,5 @@
 package meridian.cli.payment;
 
-import meridian.client.Reasons;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +22,7 @@ import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +125,8 @@ final class Submission {
 
     /// Goes by the reason, since a refusal behind an open attempt is kept as pending.
     static Duration pauseAfter(int failures, Answer answer) {
-        boolean wasTurnedAway = answer.status() == Status.REFUSED || answer.reason().equals(Reasons.OVERLOADED);
+        boolean wasTurnedAway =
+                answer.status() == Status.REFUSED || answer.reason().equals(Reasons.OVERLOADED);
         Duration grown = FIRST_PAUSE.multipliedBy(failures);
         return wasTurnedAway || grown.compareTo(LONGEST_PAUSE) > 0 ? LONGEST_PAUSE : grown;
     }
@@ -168,7 +169,7 @@ final class Submission {
             int[] open = chunk.rows;
             try {
                 for (int failures = 1; !isGivenUp; failures++) {
- open = attempt(chunk.number, open);
+                    open = attempt(chunk.number, open);
                     if (open.length == 0) break;
                     if (System.nanoTime() - progressNanos > patience.toNanos()) isGivenUp = true;
                     else Thread.sleep(pauseAfter(failures, latestAnswer(open[0])));

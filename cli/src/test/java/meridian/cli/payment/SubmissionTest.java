@@ -2,7 +2,6 @@ package meridian.cli.payment;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import meridian.client.Reasons;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;
 import org.jspecify.annotations.Nullable;

@@ -3,12 +3,12 @@ package meridian.testkit.simulation.search;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
-import meridian.protocol.message.ClientMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.client.ClientSettings;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -42,8 +42,6 @@ public final class Overload {
 
     /// Gateways' questions grow with their number, and a member's means of answering do not.
     private static final int ALL_BANKS = 30;
-
-    
 
     private static final int LIGHT_CALLS_PER_SECOND = 4;
     private static final Duration CALL_PAUSE = ofMillis(20);
@@ -123,7 +121,9 @@ public final class Overload {
     /// here, so the network drops those for them.
     private void missResults() {
         double share = 0.2 + dice.nextDouble(0.4);
-        consortium.network().drop(envelope -> !isOver && envelope.carries(ClientMessage.Executed.class) && dice.chance(share));
+        consortium
+                .network()
+                .drop(envelope -> !isOver && envelope.carries(ClientMessage.Executed.class) && dice.chance(share));
     }
 
     private void flood(SimBank bank) {

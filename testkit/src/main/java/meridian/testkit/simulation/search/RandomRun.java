@@ -23,7 +23,7 @@ public final class RandomRun {
     private static final int EXTENDED_EVERY = 20;
 
     private static final int EXTENDED_REMAINDER = 11;
-    
+
     /// Likewise for the seeds in which a bank also pays by pacs.008.
     private static final int MESSAGES_EVERY = 22;
     private static final int MESSAGES_REMAINDER = 2;
