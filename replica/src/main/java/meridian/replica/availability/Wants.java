@@ -19,6 +19,10 @@ public final class Wants {
 
     private static final int MAX_DOUBLINGS = 3;
 
+    /// Batches are asked for again only for this many blocks, the first that were wanted. A node that lacks more is
+    /// slow to read, and each repeat would put another copy of a block into its own queue.
+    private static final int MOST_REPEATED = 4;
+
     /// A block's header, or else its batches.
     public record Lack(Hash block, boolean isHeader) {}
 
@@ -77,13 +81,17 @@ public final class Wants {
                 .removeIf(entry -> nowNanos - entry.getValue().repeatedNanos > timing.nanos(Span.IDLE_INTERVAL)
                         || !stillLacks.test(entry.getKey()));
         var requests = new ArrayList<Request>();
-        wants.forEach((lack, want) -> {
-            if (nowNanos - want.dueNanos < (lack.isHeader() ? 0 : 2 * checkLagNanos)) return;
+        int blocks = 0;
+        for (var entry : wants.entrySet()) {
+            Lack lack = entry.getKey();
+            Want want = entry.getValue();
+            if (!lack.isHeader() && ++blocks > MOST_REPEATED && want.attempts > 0) continue;
+            if (nowNanos - want.dueNanos < (lack.isHeader() ? 0 : 2 * checkLagNanos)) continue;
             if ((leader + want.attempts) % seats == self) want.attempts++;
             requests.add(new Request((leader + want.attempts) % seats, lack));
             int doublings = Math.min(want.attempts++ / seats, MAX_DOUBLINGS);
             want.dueNanos = nowNanos + ((roundTripNanos + timing.nanos(Span.SILENCE)) << doublings);
-        });
+        }
         return requests;
     }
 

@@ -43,6 +43,13 @@ class WantsTest {
     }
 
     @Test
+    void ofManyBlocksThatLackBatchesOnlyTheFirstFewAreAskedForAgain() {
+        for (int block = 0; block < 20; block++) wants.batches(new Hash(block, 0, 0, 0), 0);
+        assertEquals(20, wants.takeDue(_ -> true, 1, 0, 0, 10 * MILLI).size());
+        assertEquals(4, wants.takeDue(_ -> true, 1, 0, 0, 60 * MILLI).size());
+    }
+
+    @Test
     void aWantThatIsNotRepeatedIsForgotten() {
         wants.batches(header.hash(), 0);
         assertEquals(List.of(), wants.takeDue(_ -> true, 1, 0, 0, 300 * MILLI));
