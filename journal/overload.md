@@ -45,8 +45,8 @@ cores that it began with. With both corrected, 60 seeds of 60 pass.
 
 The rate (25,000/s to 12,000), the gateways' windows and the least share of a core (0.3 to 0.4) had been eased along with those
 corrections, for no such reason. They are restored, and **seed 87 fails**: a member with 0.38 cores asked for each block's batches
-every 50 ms, 650 times in all, and read 2,900 copies for 20 s, with its peers' offers queued behind them, so it could choose no source. Repeating
-requests for only the first four blocks did not cure it, and was taken out. Left to try: bound the bytes that are asked for and have not
+every 50 ms, 650 times in all, and read 2,900 copies for 20 s, with its peers' offers queued behind them, so it could choose no source. `Wants`
+now repeats requests for only the first four blocks. Seed 10307, whose starved member was late too, passes with that, and 87 still fails. Left to try: bound the bytes that are asked for and have not
 come, or give offers a lane of their own.
 
 **Finding the stuck overload** took three things that the plot lacked. The searches' cost was not among them.
@@ -103,7 +103,7 @@ ordering and evidence 6, the compilers 6, the collector 3, and catching up about
 | One core each | 10 | 10 | 1 to 5 s | 0 to 5.1 s in eight, 17.1 and 19.8 s in two |
 | One core for both | 2 | 0 | 1 and 2 s | Over 29 s. Current for a moment after 22 to 26 s |
 
-The margins are thin: two runs were served after just 5 s. 
+The margins are thin: two runs were served after just 5 s. These runs came before the change to `Wants`. 
 
 **Half a core is too little for 20 s.** There a fetch takes 4 to 14 s and a load 3 s, the newest snapshot is about 10 s old, and the
 replay takes 7 to 17 s. Once level, the member must check every live batch, and falls behind again. Left to try: build the state from
