@@ -131,7 +131,7 @@ tests:
     input_series:
       - { series: 'meridian_view_changes_total{instance="a", cause="expired"}', values: 0+3x9 }
       - { series: 'meridian_view_changes_total{instance="b", cause="silent"}', values: 0+2x9 }
-      - { series: 'meridian_view_changes_total{instance="b", cause="slow"}', values: 0+1x9 }
+      - { series: 'meridian_view_changes_total{instance="b", cause="stalled"}', values: 0+1x9 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 8m

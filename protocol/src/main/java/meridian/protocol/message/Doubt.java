@@ -11,14 +11,12 @@ public enum Doubt {
     STALLED,
     /// The leader leaves out a batch that it was handed.
     WITHHOLDING,
-    /// The leader stays within the timeout, but is slower than the network explains.
-    SLOW,
     /// The leader fills its blocks with what execution refuses.
     PADDING,
     /// The leader keeps its turn too long, or hands it to a member that is not next.
     OUT_OF_TURN,
     /// A proof shows that the leader cheated.
     CHEATING,
-    /// The view has lasted as long as any may. That is nobody's fault.
+    /// The view is old, and some member is left out of it. That is nobody's fault.
     EXPIRED
 }

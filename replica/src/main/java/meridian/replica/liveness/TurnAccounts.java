@@ -66,6 +66,11 @@ public final class TurnAccounts {
         return wasteBytes > 0 && own.wasteBytes > TOLERATED_WASTE_BYTES;
     }
 
+    /// Whether the member's turn has outlasted what others said of it before it began.
+    public boolean isUnderWay(Peer.Node leader) {
+        return leader.equals(holder) && turnNanos > timing.nanos(Span.DOUBT) + timing.nanos(Span.HEARTBEAT_INTERVAL);
+    }
+
     /// Whether the member should hand over.
     public boolean isUsedUp(Peer.Node leader) {
         return heldNanos(leader) >= timing.nanos(Span.TURN);

@@ -51,10 +51,14 @@ public final class Turns {
     public int successor(int leader, long view, IntPredicate canLead, long nowNanos) {
         List<Integer> line = inLineAfter(leader, view);
         return Stream.concat(
-                        line.stream().filter(seat -> skippers(seat, Span.DOUBT, nowNanos) < committee.quorum()),
+                        line.stream().filter(seat -> !isSkipped(seat, nowNanos)),
                         line.stream().filter(canLead::test))
                 .findFirst()
                 .orElse(line.isEmpty() ? leader : line.getFirst());
+    }
+
+    public boolean isSkipped(int seat, long nowNanos) {
+        return skippers(seat, Span.DOUBT, nowNanos) >= committee.quorum();
     }
 
     public boolean accepts(int leader, int successor, long view, long nowNanos) {

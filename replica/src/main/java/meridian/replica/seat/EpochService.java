@@ -99,7 +99,7 @@ final class EpochService {
         pace = new Pace(node.timing());
         heartbeats = new Heartbeats(seat, node, consensus, tree, guard, pace);
         watch = new LeaderWatch(seat, node, consensus, tree, heartbeats);
-        proposer = new Proposer(seat, node, consensus, tree, pace, heartbeats::successor);
+        proposer = new Proposer(seat, node, consensus, tree, pace, heartbeats::nextProposer);
         fetcher = new Fetcher(seat, node, consensus, tree);
         certifier = new Certifier(
                 seat, guard, standing.height(), node.timing().nanos(Span.RESEND_INTERVAL), this::gathered);

@@ -112,8 +112,20 @@ final class Heartbeats {
         if (block.version() > 1) turns.led(block.descent().proposer());
     }
 
-    int successor() {
-        return turns.successor(seat.index(), consensus.view(), this::couldLead, seat.now());
+    /// Who proposes after the block that this node is about to. It gives way early if a quorum would rather have
+    /// another.
+    int nextProposer() {
+        int self = seat.index();
+        long nowNanos = seat.now();
+        boolean usedUp = node.turns().isUsedUp(seat.peer(self));
+        if (!usedUp && !(node.turns().isUnderWay(seat.peer(self)) && turns.isSkipped(self, nowNanos))) return self;
+        int successor = turns.successor(self, consensus.view(), this::couldLead, nowNanos);
+        return usedUp || !turns.isSkipped(successor, nowNanos) ? successor : self;
+    }
+
+    /// Whether some member cannot lead in this view, and so perhaps cannot vote in it either.
+    boolean isAnyLeftOut() {
+        return !canLead() || latest().values().stream().anyMatch(heartbeat -> heartbeat.windowBytes() == 0);
     }
 
     private boolean couldLead(int member) {

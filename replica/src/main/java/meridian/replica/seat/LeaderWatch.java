@@ -1,6 +1,7 @@
 package meridian.replica.seat;
 
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
@@ -20,6 +21,7 @@ import meridian.replica.liveness.Doubts;
 import meridian.replica.liveness.Obligations;
 import meridian.replica.liveness.SlowLeader;
 import meridian.replica.pool.Heads;
+import meridian.replica.pool.Pooled;
 import meridian.replica.timing.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -162,20 +164,17 @@ final class LeaderWatch {
         if (link.header().batches().isEmpty()) return;
         node.silence().busy(turn.leader(), link.proposedNanos());
         awaitSilence();
-        if (node.load().isCongested(seat.now())) return;
-        turn.slow()
-                .proposed(
-                        link.header().batches().stream()
-                                .flatMap(
-                                        hash -> Stream.ofNullable(node.batches().get(hash)))
-                                .toList(),
-                        link.proposedNanos());
     }
 
     void notarized(Vote vote) {
         Link link = tree.get(vote.block());
-        if (link != null && link.signature() != null && !node.load().isCongested(seat.now()))
-            turn.slow().notarized(link.proposedNanos(), seat.now());
+        if (link == null
+                || link.header().descent().proposer() != turn.leader()
+                || node.load().isCongested(seat.now())) return;
+        List<Pooled> batches = link.header().batches().stream()
+                .flatMap(hash -> Stream.ofNullable(node.batches().get(hash)))
+                .toList();
+        if (turn.slow().notarized(batches, seat.now())) node.health().demote(seat.peer(turn.leader()), seat.now());
     }
 
     void executed(BlockHeader block, long wasteBytes) {
@@ -203,7 +202,6 @@ final class LeaderWatch {
     }
 
     void tick() {
-        turn.slow().tick(seat.now());
         Link newest = consensus.newest();
         if (newest != null && !isLeader() && !tree.isFarBehind() && claimBatches(newest)) raise(Doubt.WITHHOLDING);
         judge();
@@ -273,7 +271,7 @@ final class LeaderWatch {
 
     private Doubt findDoubt(long nowNanos) {
         int leader = turn.leader();
-        if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW)) return Doubt.EXPIRED;
+        if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW) && heartbeats.isAnyLeftOut()) return Doubt.EXPIRED;
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
@@ -288,8 +286,9 @@ final class LeaderWatch {
         Doubt stalled = turn.obligations().overdue(nowNanos);
         // A node that is far behind may not know whose turn it is.
         if (stalled != Doubt.NONE || tree.isFarBehind()) return stalled;
-        if (node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos))) return Doubt.OUT_OF_TURN;
-        return turn.slow().isSlow() ? Doubt.SLOW : Doubt.NONE;
+        return node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos))
+                ? Doubt.OUT_OF_TURN
+                : Doubt.NONE;
     }
 
     private @Nullable Fault standingFault(long nowNanos) {

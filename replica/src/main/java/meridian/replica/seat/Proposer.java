@@ -36,7 +36,7 @@ final class Proposer {
     private final Consensus consensus;
     private final BlockTree tree;
     private final Pace pace;
-    private final IntSupplier successor;
+    private final IntSupplier nextProposer;
     private final Holdings holdings;
     private final AvailabilityGate gate;
     private final FairSelector selector;
@@ -53,14 +53,14 @@ final class Proposer {
     private long busyNanos;
     private boolean beating;
 
-    Proposer(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Pace pace, IntSupplier successor) {
+    Proposer(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Pace pace, IntSupplier nextProposer) {
         this.seat = seat;
         this.node = node;
         this.timing = node.timing();
         this.consensus = consensus;
         this.tree = tree;
         this.pace = pace;
-        this.successor = successor;
+        this.nextProposer = nextProposer;
         holdings = new Holdings(seat.committee(), seat.index());
         gate = new AvailabilityGate(timing, seat.committee().faults(), holdings);
         selector = new FairSelector(node.batches());
@@ -129,7 +129,7 @@ final class Proposer {
             proposeAfter(waitNanos);
             return;
         }
-        int next = node.turns().isUsedUp(seat.peer(seat.index())) ? successor.getAsInt() : seat.index();
+        int next = nextProposer.getAsInt();
         Block block =
                 consensus.propose(Math.max(path.timeMillis(), timeToStampMillis()), batches, acts, next, nowNanos);
         pace.proposed(block.height(), batches.size(), block.sizeBytes(), budgetBytes, nowNanos);

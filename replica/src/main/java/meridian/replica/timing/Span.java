@@ -31,15 +31,13 @@ public enum Span {
     COLD_ALLOWANCE(500),
     /// Over how long that fades.
     WARM_UP(15_000),
-    /// How long a doubt stands, and congestion is remembered.
+    /// How long a doubt stands, congestion is remembered, and a leader's promptness is sampled.
     DOUBT(300),
-    /// The period over which a leader's promptness is sampled.
-    SLOW_WINDOW(80),
     /// How long one member proposes before it hands over to the next.
     TURN(1500),
-    /// How long a view lasts at most.
+    /// How long a view lasts at most, if some member is left out of it.
     VIEW(55_000),
-    /// How long a member whose turn ended in a view change gets no other.
+    /// How long a member whose turn was slow or ended in a view change gets no other.
     DEMOTION(60_000),
     /// How long failed views, a leader's pauses and a bank's lateness count, and a batch stays in the pool.
     MEMORY(10_000),

@@ -39,10 +39,8 @@ public record Timing(Map<Span, Long> changed) {
                 Span.SILENCE,
                 Span.IDLE_INTERVAL,
                 "a leader beats for an idle interval after its last batch");
-        atMost(changed, 2, Span.TICK, Span.SLOW_WINDOW, "windows are closed on a tick");
         atMost(changed, 2, Span.HEARTBEAT_INTERVAL, Span.DOUBT, "heartbeats renew a doubt before it lapses");
         atMost(changed, 1, Span.BASE_TIMEOUT, Span.MAX_TIMEOUT, "timeouts only grow");
-        atMost(changed, 4, Span.SLOW_WINDOW, Span.TURN, "a slow leader is recognised within its turn");
         atMost(changed, 1, Span.DOUBT, Span.TURN, "the members' word on whom to skip is renewed within a turn");
         atMost(changed, 1, Span.TURN, Span.DEMOTION, "a demoted member misses a turn");
         atMost(changed, 2, Span.MAX_TIMEOUT, Span.MEMORY, "failed views are remembered until the next");

@@ -15,7 +15,7 @@ class DoubtsTest {
 
     @Test
     void itTakesMoreThanFAtOnce() {
-        doubts.heard(1, Doubt.SLOW, 0);
+        doubts.heard(1, Doubt.WITHHOLDING, 0);
         doubts.heard(2, Doubt.SILENT, 0);
         assertFalse(doubts.endTheView(Set.of(1, 2), 0));
         doubts.heard(3, Doubt.SILENT, 100 * MILLI);

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
-import meridian.replica.availability.AvailabilityGate;
 import meridian.replica.flow.Load;
 import meridian.replica.pool.Batches;
 import meridian.replica.pool.Pooled;
@@ -20,56 +19,39 @@ class SlowLeaderTest {
     private long nowNanos;
 
     @Test
-    void threeWindowsInWhichMostBanksAreServedLateMakeIt() {
-        serveLate(2, 2, 1);
-        assertFalse(judge.isSlow());
-        serveLate(1, 2, 1);
-        assertTrue(judge.isSlow());
+    void aWindowInWhichMostBanksAreServedLateMakesIt() {
+        assertFalse(serve(29, 2, 3));
+        assertTrue(serve(1, 2, 3));
+        assertFalse(serve(30, 0, 3));
     }
 
     @Test
-    void theOnlyActiveBankCannotFrameIt() {
-        serveLate(10, 1, 1);
-        assertFalse(judge.isSlow());
+    void neitherTheOnlyActiveBankNorHalfOfThemCanFrameIt() {
+        assertFalse(serve(90, 1, 1));
+        assertFalse(serve(90, 2, 4));
     }
 
     @Test
-    void streamsThatWaitForAQuorumDoNotCount() {
-        serveLate(10, 2, AvailabilityGate.ALLOWED_BATCHES);
-        assertFalse(judge.isSlow());
-    }
-
-    @Test
-    void rareHiccupsAreForgiven() {
+    void hiccupsAreForgiven() {
         for (int hiccup = 0; hiccup < 5; hiccup++) {
-            serveLate(1, 2, 1);
-            serveLate(60, 0, 1);
-            assertFalse(judge.isSlow());
+            assertFalse(serve(14, 3, 3));
+            assertFalse(serve(16, 0, 3));
         }
-        serveLate(1, 2, 1);
-        assertFalse(judge.isSlow());
     }
 
-    @Test
-    void blocksThatAreNotarizedLateCountToo() {
-        for (int window = 1; window <= 3; window++) {
-            judge.notarized(0, 40 * MILLI);
-            judge.tick(window * 80L * MILLI);
-        }
-        assertTrue(judge.isSlow());
-    }
-
-    private void serveLate(int windows, int banks, int batchesEach) {
-        for (int window = 0; window < windows; window++) {
-            judge.proposed(
+    /// Blocks 10 ms apart, with a batch of each bank. Says whether the leader was found slow.
+    private boolean serve(int blocks, int lateBanks, int banks) {
+        boolean slow = false;
+        for (int block = 0; block < blocks; block++) {
+            nowNanos += 10 * MILLI;
+            slow |= judge.notarized(
                     IntStream.range(0, banks)
-                            .boxed()
-                            .flatMap(bank -> Batches.chain(bank, batchesEach, 1).stream())
-                            .map(batch -> new Pooled(batch, nowNanos))
+                            .mapToObj(bank -> new Pooled(
+                                    Batches.chain(bank, 1, 1).getFirst(),
+                                    nowNanos - (bank < lateBanks ? 40 * MILLI : 0)))
                             .toList(),
-                    nowNanos + 40 * MILLI);
-            nowNanos += 80 * MILLI;
-            judge.tick(nowNanos);
+                    nowNanos);
         }
+        return slow;
     }
 }

@@ -19,6 +19,7 @@ import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Doubt;
+import meridian.replica.timing.Span;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -43,14 +44,27 @@ class BoundedTermTest {
     }
 
     @Test
-    void allButTheNextViewsOpenerTakeTurnsInOneViewAndNoViewOutlivesAMinute() {
+    void allButTheNextViewsOpenerTakeTurnsInOneViewAndNoViewLeavesAMemberOutForAMinute() {
         consortium.runFor(ROUND);
         assertEquals(allBut(1), proposers);
         assertEquals(1, consortium.view());
 
+        members.get(1).restart();
         consortium.within(ofSeconds(49)).await("another view", () -> consortium.view() > 1);
         consortium.runFor(ROUND);
         assertEquals(Map.of(Doubt.EXPIRED, 1L), viewChanges());
+    }
+
+    @Test
+    void anOldViewLastsUntilAMemberIsLeftOutOfIt() {
+        var brief = Simulation.withSeed(1)
+                .tuned(tuning -> tuning.with(Span.VIEW, ofSeconds(3)))
+                .start();
+        brief.runFor(ROUND);
+        assertEquals(1, brief.view());
+
+        brief.members().get(1).restart();
+        brief.within(ofSeconds(1)).await("another view", () -> brief.view() > 1);
     }
 
     @Test

@@ -72,7 +72,7 @@ class SlowLeaderTest {
         List<SimNode> slow = consortium.members().subList(0, count);
         slow.forEach(node -> node.corrupt(new Slow(ofMillis(delayMillis))));
 
-        assertBackToNormalWithinFiveSeconds(count);
+        assertBackToNormalWithinFiveSeconds(slow);
     }
 
     /// Its heartbeats and votes are prompt, so only the blocks themselves give it away.
@@ -82,7 +82,25 @@ class SlowLeaderTest {
         SimNode leader = consortium.leader();
         consortium.network().delay(sent -> sent.isFrom(leader) && sent.carries(Proposal.class), ofMillis(delayMillis));
 
-        assertBackToNormalWithinFiveSeconds(1);
+        assertBackToNormalWithinFiveSeconds(List.of(leader));
+    }
+
+    @Test
+    void aLeaderThatIsMerelySlowGivesWayWithNoViewChangeAndGetsNoOtherTurn() {
+        consortium.await(
+                "a turn begins",
+                () -> !takesTurns
+                        || consortium.leader().equals(consortium.members().get(3)));
+        SimNode leader = consortium.leader();
+        consortium.network().delay(sent -> sent.isFrom(leader) && sent.carries(Proposal.class), ofMillis(45));
+
+        consortium
+                .within(ofSeconds(1))
+                .await("another leads", () -> !consortium.leader().equals(leader));
+        consortium.runFor(ofMillis(200));
+
+        assertAtMost(1.2, p99OfTheNext(ofSeconds(takesTurns ? 10 : 1)));
+        assertEquals(1, consortium.view());
     }
 
     @Test
@@ -180,12 +198,12 @@ class SlowLeaderTest {
         assertEquals(1, consortium.view());
     }
 
-    private void assertBackToNormalWithinFiveSeconds(int slowLeaders) {
+    private void assertBackToNormalWithinFiveSeconds(List<SimNode> slow) {
         assertTrue(p99OfTheNext(ofSeconds(5).minus(WINDOW.dividedBy(4))).compareTo(ofSeconds(1)) < 0);
         assertAtMost(1.5, p99OfTheNext(WINDOW));
-        // A turn can pass a slow member over, or end by itself, with no change of view.
-        if (takesTurns) assertTrue(consortium.view() <= 1 + slowLeaders, () -> "it is view " + consortium.view());
-        else assertEquals(1 + slowLeaders, consortium.view());
+        // A delay that sets in at once looks like silence, which may cost a view change.
+        assertTrue(consortium.view() <= 1 + slow.size(), () -> "it is view " + consortium.view());
+        assertFalse(slow.contains(consortium.leader()));
     }
 
     private void assertAtMost(double timesCalm, Duration wait) {
