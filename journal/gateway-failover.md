@@ -55,7 +55,7 @@ one more certificate's time in a failover.
 
 ## The backlog
 
-After a 15 s outage, waits over HTTP had been normal only 18 s after the first certificate. Much of that was the client.
+After a 15 s outage, waits over HTTP had been normal only 18 s after the first certificate. The client set a floor under that.
 It sent again at twice the bank's own rate and in the order of the refusals, so no ledger could have drained 15 s in
 under 7.5. It now sends oldest first within a window that each outcome widens, and holds new transfers behind the old.
 
@@ -82,7 +82,14 @@ answer was right.
 
 `testkit/drills/backlog`, with three members frozen for 15 s, on the same twelve cores:
 
-| Members, banks, rate | From the first certificate until the p99 was under 250 ms | Certified meanwhile |
+| Members, banks, rate | From the first certificate until new transfers had a p99 under 250 ms | Certified meanwhile |
 |---|---|---|
 | 4, 6, 30,000/s | 2.0 s | 244,000/s |
-| 7, 30, 60,000/s, while the machine was oversubscribed fivefold | Not within 25 s | 57,000/s, its whole capacity then |
+| The same with the old client | 0.9 s, with the backlog still there | 73,000/s |
+| 7, 30, 60,000/s, 15 million accounts | Not within 25 s | 65,000/s |
+| 7, 30, 60,000/s, while the machine was oversubscribed fivefold | Not within 25 s | 57,000/s |
+
+The old client looks better by that measure, because its new transfers overtook the old. At its rate the backlog needed
+about 10 s more. So the drill now counts until the last slow transfer is done. In the rows of seven members, a similar run
+left under one of the twelve cores idle, so the machine is the likely limit. That was not isolated, and the target of 5 s
+is not shown at that size.
