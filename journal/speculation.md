@@ -73,10 +73,31 @@ answer was checked. `execute` is the mean time from finality to the result.
 | Off | 2.22 | 17.7 | 7.7 | 597,000 | 63 | 46 |
 | Off | 3.18 | 17.5 | 6.9 | 597,000 | 92 | 59 |
 | On | 0.86 | 15.9 | 6.9 | 597,000 | 51 | 37 |
+| Off | 3.80 | 26.8 | 12.3 | | | |
+| On | 2.64 | 30.0 | 13.7 | | | |
+| On | 2.49 | 27.5 | 13.0 | | | |
+| Off | 2.28 | 19.0 | 8.0 | | | |
 
-The machine's load fell by two thirds during these runs, and another cluster may have shared the cores during the first.
+The machine's load fell by two thirds in the first four runs, and another cluster shared the cores during the first
+row's warm-up. `execute` fell by 0.8 ms in the mean, and the wait for the decision's sync, which it had hidden, rose by 0.2.
+**No gain in the whole wait shows through this noise.** The step is worth what an earlier certificate makes of it.
 With seven members and thirty banks the twelve cores were saturated at 20,000/s: `execute` was 6.2 and 7.3 ms with
 speculation against 10.3 and 12.8, and medians of 100 to 210 ms said nothing.
+
+### At saturation it costs about a tenth
+
+The same cluster, offered 1,200,000/s for 7 s, in two rounds of alternating order:
+
+| | Certified, thousands/s | Reads: p99, ms |
+|---|---|---|
+| Off | 616, 671; 784, 705 | 586, 654; 140, 115 |
+| On | 549, 553; 686, 702 | 139, 154; 160, 186 |
+| On, but not while over 512 KiB waits for finality (second round only) | 720, 707 | 470, 469 |
+
+Speculation was lower in all four pairs, by 1 to 18%. Here the members and the load share their cores, and CPU is the limit
+before execution is, so the rule under "Capacity" does not act. The last row's rule gained 3%, which is within the noise. It
+made reads slower, and both of its runs lost a leader, so it was not kept. The loss is not profiled, and is still to be
+measured on separate machines.
 
 ## Checked
 
