@@ -30,6 +30,11 @@ What the seeds that passed reached:
 | Sixth | `ff8c9e3` | 100,000 | 20,023,707 | 32,724,376 | 93,956 | 226,359 | 38,759 | 379,741 | 6.5 s |
 | Eighth | `f49c4eb` | 99,998 | 20,036,215 | 33,704,254 | 101,223 | 281,127 | 39,098 | 400,390 | 6.1 s |
 
+The eighth also reached 8,528 restart ceremonies, 146,891 key rotations, 62,720 gateway keys, 22,682 full blocks, 68,895 suspensions,
+24,792 new banks, 1,120,445 opened accounts, 436,149 posted holds, 190,633 issues and redemptions, and 213,513 closed days.
+At `3e534f7`, with seats spread over sites, the 5,000 seeds from 10,000 on passed. They reached 5,754 swaps (646 for crowding),
+13,837 fences, 1,880 convictions, 20,177 takeovers and 442 restart ceremonies.
+
 The seventh search (`f4a02ac`) gave exactly the sixth's counts, down to the number of steps, though the seeds were shared out differently.
 That confirms that runs repeat across machines. It also shows that no seed reaches the one thing that had changed, the size of the
 leader's window. Some seeds now have two banks that flood while COMMITs are late: in 24 of them, with a counter added by hand, the

@@ -110,6 +110,7 @@ The last bank's wait after each start command, in seconds:
 | Commit | What had changed | Total power losses | A bare quorum returns |
 |---|---|---|---|
 | ff8c9e3 | | **18.4, 18.4, 17.3, 14.9, 21.2, 20.3** | 6.7, **10.2, 11.1**, in rising order |
+| ad8fb9f | Seed 2, for five minutes. Its 18,159,785 operations broke no other promise | **14.2** | |
 | f49c4eb | [The crowded restart](crowded-restart.md) | 9.3, **10.5**, 9.4, **10.6** | 9.97, 6.0 |
 | c3c1606 | A member that is still loading gives way once a quorum votes | 9.7, **10.4** | 6.9 |
 | 912617a | Members take snapshots twice as often | 8.6, 7.6, **13.2, 13.9, 26.1** | 5.1, **15.7, 13.8** |

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Turns promise that liars lead for a bounded time, and that they cannot have an honest member skipped. A review of the code,
-by a reader who had not written it, looked for ways round both. Each suspicion became a test that failed. The figures are
+Turns promise that liars lead for a bounded time, and that they cannot have an honest member skipped. A review of the code
+looked for ways round both. Each suspicion became a test that failed. The figures are
 from the simulator, one seed each.
 
 | Attack | Before | After | Test |

@@ -1,0 +1,76 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry
+describes the code of its time. [The manual](../README.md#manual) describes the present.
+
+## Ordering
+
+- [ordering-protocol](ordering-protocol.md): The voting protocol and its view change.
+- [model](model.md): What checking the voting rules in a model found.
+- [one-chain](one-chain.md): Why a leader must sign one chain in a view, and version 2 of the header.
+- [turns](turns.md): Leading in turns, and judging a leader by its deadlines.
+- [turns-under-attack](turns-under-attack.md): What turns gave a liar, and how it was taken back.
+- [replacing-a-leader](replacing-a-leader.md): How release 1.0.0 decided to give up on a leader.
+- [pacing](pacing.md): How much a leader keeps in flight, and how often it proposes.
+- [fence](fence.md): A node that has forgotten what it signed.
+- [early-certificates](early-certificates.md): A certificate in four trips, and then three. Modelled, and not built.
+
+## Membership and liars
+
+- [member-changes](member-changes.md): Changing the committee.
+- [change-of-epoch](change-of-epoch.md): What a swap costs, and an outage inside one.
+- [seat-placement](seat-placement.md): Spreading the seats over sites and machines.
+- [bounded-membership](bounded-membership.md): Bounding what liars can do to the membership.
+- [accountability](accountability.md): Proving who cheated.
+- [admission](admission.md): What a process accepts from its peers.
+- [signing-large-values](signing-large-values.md): Signing values of any size.
+
+## The ledger and its storage
+
+- [execution](execution.md): The cost of execution.
+- [speculation](speculation.md): Executing a block before it is final.
+- [state-tree](state-tree.md): The tree over all balances.
+- [state-roots](state-roots.md): A state root in every block, or fewer.
+- [feeds-and-funding](feeds-and-funding.md): Complete feeds, holds and funding.
+- [money-holds-and-bounds](money-holds-and-bounds.md): Version 2 of the rules: money, holds and the size of the state.
+- [storage](storage.md): The logs on disk.
+- [retention](retention.md): Dropping old blocks.
+- [state-transfer](state-transfer.md): Catching up.
+
+## Gateways and banks
+
+- [exactly-once](exactly-once.md): Paying once: an index at the gateway, fenced by openings.
+- [true-answers](true-answers.md): What a refusal, a height and `replayed` can promise.
+- [gateway-failover](gateway-failover.md): Gateways that fail over by themselves.
+- [gateway-threads](gateway-threads.md): One thread for a gateway's payments, and others for its reads.
+- [largest-bank](largest-bank.md): One gateway for the largest bank.
+- [http-and-start-up](http-and-start-up.md): A thin HTTP server on Netty.
+- [http-shares](http-shares.md): Sharing the HTTP server between banks.
+- [iso20022](iso20022.md): ISO 20022 and statements.
+- [message-seals](message-seals.md): Binding a pacs.008 status to the transaction that was sent.
+- [iban-directory](iban-directory.md): The IBAN directory on disk.
+- [bulk-commands](bulk-commands.md): A million rows from the command line.
+
+## Speed and operation
+
+- [baseline](baseline.md): The build that later ones are measured against.
+- [latency](latency.md): Where the milliseconds beyond the network went.
+- [capacity](capacity.md): What limits capacity.
+- [overload](overload.md): Recovering from an overload.
+- [transport](transport.md): Connections between processes.
+- [watcher-cost](watcher-cost.md): What a watcher costs.
+- [finding-the-slow-part](finding-the-slow-part.md): Naming the slow member, stage or disk.
+- [start-up](start-up.md): How long a process takes to start.
+- [restart-time](restart-time.md): Where a restart's seconds go.
+- [crowded-restart](crowded-restart.md): A power loss on crowded machines.
+- [two-cores](two-cores.md): The demo on two cores.
+
+## Testing
+
+- [simulator](simulator.md): How the simulator is built.
+- [bugs-found-by-simulation](bugs-found-by-simulation.md): Each search of seeds, and what it found.
+- [composing-liar](composing-liar.md): A liar without a script.
+- [fault-run](fault-run.md): A fault run that knows only the interface.
+- [checking-answers](checking-answers.md): Checking the answers on real processes.
+- [benchmark](benchmark.md): How the benchmark checks a million transfers a second.
+- [operating-drills](operating-drills.md): What running the manual found.
