@@ -14,8 +14,7 @@ import meridian.replica.port.Disk;
 import meridian.transport.process.StartupException;
 
 /// An empty file whose name gives the heap, in MiB, that the ledger's [StateBound] asks for. The launcher sizes the
-/// next
-/// start by it, and the node checks it, before any state has been loaded.
+/// next start by it, and the node checks it, before any state has been loaded.
 public final class HeapLabel implements FollowerListener {
     private static final String PREFIX = "heap-";
 

@@ -5,14 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
 import meridian.client.ClientSettings;
-import meridian.protocol.port.Loop;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
     private static final int CALL_WEIGHT = 1000;
 
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final Inbox inbox = new Inbox(new StoppedLoop(), ClientSettings.DEFAULT, () -> {});
+    private final Inbox inbox = new Inbox(new StoppedLoop(tasks), ClientSettings.DEFAULT, () -> {});
     private int ran;
     private int turnedAway;
 
@@ -56,28 +55,6 @@ class InboxTest {
         @Override
         public void turnAway(String reason) {
             turnedAway++;
-        }
-    }
-
-    private final class StoppedLoop implements Loop {
-        @Override
-        public void post(Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public void after(long delayNanos, Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public long nanoTime() {
-            return 0;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
         }
     }
 }

@@ -16,27 +16,7 @@ import org.junit.jupiter.api.Test;
 class LineTest {
     private final Random random = new Random(1);
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final Loop loop = new Loop() {
-        @Override
-        public void post(Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public void after(long delayNanos, Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public long nanoTime() {
-            return 0;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
-        }
-    };
+    private final Loop loop = new StoppedLoop(tasks);
 
     @Test
     void messagesOfAnySizeArriveOnceAndInOrderThoughFramesAreLostRepeatedAndShuffled() {

@@ -126,15 +126,6 @@ public final class Monitor {
                 new Speed(follower.roster().committee().members(), vitals.latest()));
     }
 
-    /// Whether a quorum of other members has lately shown this node that it takes part in ordering.
-    public boolean hearsAQuorum() {
-        Committee committee = replica.follower().epochs().current();
-        return committee.members().stream()
-                        .filter(member -> census.isVoting(member.name()))
-                        .count()
-                >= committee.quorum();
-    }
-
     private static Set<String> namesOf(Roster roster, Predicate<String> condition) {
         return roster.nodes().stream().map(Node::name).filter(condition).collect(toSet());
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_FENCE;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -135,11 +134,6 @@ public final class SimNode extends Host {
     public void limitCores(double cores, Costs costs) {
         note(String.format(Locale.ROOT, "has %.2f cores", cores));
         machine.processor().limit(cores, costs);
-    }
-
-    /// The time on a core that its work has taken since [#limitCores].
-    public Duration cpuTime() {
-        return Duration.ofNanos(machine.processor().usedNanos());
     }
 
     /// Kills it and leaves it an empty disk.

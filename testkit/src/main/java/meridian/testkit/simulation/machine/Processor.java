@@ -7,7 +7,6 @@ public final class Processor {
     private Costs costs = Costs.FREE;
     private double cores = Double.POSITIVE_INFINITY;
     private double stretch = 1;
-    private long usedNanos;
 
     Processor(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -29,13 +28,7 @@ public final class Processor {
 
     /// Charges the running task for this much time on a core.
     public void work(long nanos) {
-        usedNanos += nanos;
         scheduler.block((long) (nanos * stretch));
-    }
-
-    /// All the time on a core that has been charged.
-    public long usedNanos() {
-        return usedNanos;
     }
 
     /// A task begins, beside the other threads that are busy.
