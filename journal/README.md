@@ -64,6 +64,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [restart-time](restart-time.md): Where a restart's seconds go.
 - [crowded-restart](crowded-restart.md): A power loss on crowded machines.
 - [two-cores](two-cores.md): The demo on two cores.
+- [cheap-start](cheap-start.md): A cheaper start, in place of one that takes turns.
 
 ## Testing
 

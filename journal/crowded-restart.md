@@ -1,5 +1,7 @@
 # A power loss on crowded machines
 
+The turns that this entry describes have since been [deleted](cheap-start.md).
+
 ## The problem
 
 The [fault run](fault-run.md#thirty-minutes-on-separate-machines) cut the power of seven 8-core machines that each held
