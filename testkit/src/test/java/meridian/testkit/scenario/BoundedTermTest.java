@@ -78,6 +78,32 @@ class BoundedTermTest {
         assertEquals(1, consortium.view());
     }
 
+    /// Their round trips are normal, so only they can know.
+    @Test
+    void membersThatStutterOrGetBlocksLateAskToBeSkipped() {
+        consortium.startTraffic(20);
+        consortium.network().delay(sent -> sent.isTo(members.get(2)) && sent.carries(Proposal.class), ofMillis(120));
+        for (int stutter = 0; stutter < 25; stutter++) {
+            members.get(3).pause();
+            consortium.runFor(ofMillis(45));
+            members.get(3).resume();
+            consortium.runFor(ofMillis(105));
+        }
+
+        assertEquals(allBut(1, 2, 3, 6), proposers);
+    }
+
+    @Test
+    void aMemberThatDiesJustBeforeItsTurnIsSkipped() {
+        consortium.await("the second turn", () -> consortium.leader().equals(members.get(2)));
+        consortium.startTraffic(20);
+        consortium.runFor(ofMillis(1300));
+        members.get(3).kill();
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(1, consortium.view());
+    }
+
     @Test
     void aSuccessorThatProposesNothingIsLeftAsSoonAsACensor() {
         Traffic traffic = consortium.startTraffic(100);

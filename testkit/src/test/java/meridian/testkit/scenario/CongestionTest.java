@@ -48,7 +48,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CongestionTest {
     private static final Duration COMMIT_DELAY = ofMillis(250);
     private static final int BATCH_TRANSFERS = 1000;
-    private static final int WAITING_BATCHES = 24;
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
 
     private final boolean turns;
@@ -56,6 +55,7 @@ class CongestionTest {
     private final SimNode leader;
     private final RogueGateway giant;
     private ChainHead head;
+    private int waitingBatches = 24;
 
     CongestionTest(boolean turns) {
         this.turns = turns;
@@ -79,6 +79,15 @@ class CongestionTest {
         assertEquals(1, consortium.view());
         Duration longest = traffic.waitAt(1, consortium.bank(0), from, from.plusSeconds(1));
         assertTrue(longest.compareTo(COMMIT_DELAY) < 0, longest::toString);
+    }
+
+    @Test
+    void aLeaderWhoseWindowHoldsALargeBankBackIsKept() {
+        waitingBatches = 60;
+        congest();
+        consortium.runFor(ofSeconds(2));
+
+        assertEquals(1, consortium.view());
     }
 
     /// More than a pool holds is certified before the leader executes any of it.
@@ -183,7 +192,7 @@ class CongestionTest {
 
     private void keepSending() {
         long ordered = consortium.chain().headOf(giant.bank()).sequence();
-        while (head.sequence() < ordered + WAITING_BATCHES) giant.submit(nextBatch(), consortium.members());
+        while (head.sequence() < ordered + waitingBatches) giant.submit(nextBatch(), consortium.members());
         consortium.after(ofMillis(20), this::keepSending);
     }
 
