@@ -84,7 +84,8 @@ Each row removes one rule. `scripts/heuristic-mutants` has a test that fails for
 | Demotion | A censor: view changes in 12 s | 1 | 1 |
 
 Demotion showed nothing in that run, which ended before the censor's next turn. Its test runs longer, and counts a second
-view change. Slowness gains far less than it did, since a turn ends by itself. It is the next candidate for removal.
+view change. Slowness gains far less than it did, since a turn ends by itself. [needless-view-changes.md](needless-view-changes.md)
+has what became of it, and the gains of the other rules.
 
 [pacing.md](pacing.md) has the failures that the window, the interval and the rules for late banks answer. We did not
 measure those again, nor the back-off, the two rules for withdrawn doubts, or the exemption for streams.
