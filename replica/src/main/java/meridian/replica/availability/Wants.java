@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
 import meridian.replica.timing.Span;
@@ -12,21 +13,18 @@ import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// When to ask whom for what blocks lack: after a short wait, since most of it is on its way; first the leader, then
-/// each member in turn, and less often with each round. A want that is no longer repeated is forgotten.
+/// each member in turn, and less often with each round. Repeats for batches are held back by each member's [Debt].
+/// A want that is no longer repeated is forgotten.
 public final class Wants {
     /// A header comes with this many of its ancestors at most.
     public static final int ANCESTORS = 64;
 
     private static final int MAX_DOUBLINGS = 3;
 
-    /// Batches are asked for again only for this many blocks, the first that were wanted. A node that lacks more is
-    /// slow to read, and each repeat would put another copy of a block into its own queue.
-    private static final int MOST_REPEATED = 4;
-
     /// A block's header, or else its batches.
     public record Lack(Hash block, boolean isHeader) {}
 
-    public record Request(int seat, Lack lack) {}
+    public record Request(int seat, Lack lack, List<Hash> hashes) {}
 
     /// What a header must be to be taken.
     ///
@@ -46,12 +44,16 @@ public final class Wants {
     private final Timing timing;
     private final int seats;
     private final int self;
+    private final List<Debt> debts;
     private final Map<Lack, Want> wants = new LinkedHashMap<>();
 
     public Wants(Timing timing, int seats, int self) {
         this.timing = timing;
         this.seats = seats;
         this.self = self;
+        this.debts = Stream.generate(() -> new Debt(2 * timing.nanos(Span.IDLE_INTERVAL)))
+                .limit(seats)
+                .toList();
     }
 
     /// A liar's word on the same hash never displaces a quorum's.
@@ -64,6 +66,11 @@ public final class Wants {
         repeat(new Lack(block, false), nowNanos);
     }
 
+    /// This node has read a batch that the member relayed.
+    public void delivered(int seat, Hash batch) {
+        debts.get(seat).delivered(batch);
+    }
+
     /// Null unless this very header is wanted.
     public @Nullable Expected expected(BlockHeader header) {
         Want want = wants.get(new Lack(header.hash(), true));
@@ -73,25 +80,32 @@ public final class Wants {
 
     /// The requests to send now.
     ///
+    /// @param missing the hashes of the header or the batches that are still lacking
     /// @param checkLagNanos a batch that seems to be missing may be this far back in the queue for its signature
     ///     check
     public List<Request> takeDue(
-            Predicate<Lack> stillLacks, int leader, long roundTripNanos, long checkLagNanos, long nowNanos) {
+            Function<Lack, List<Hash>> missing, int leader, long roundTripNanos, long checkLagNanos, long nowNanos) {
         wants.entrySet()
                 .removeIf(entry -> nowNanos - entry.getValue().repeatedNanos > timing.nanos(Span.IDLE_INTERVAL)
-                        || !stillLacks.test(entry.getKey()));
+                        || missing.apply(entry.getKey()).isEmpty());
         var requests = new ArrayList<Request>();
-        int blocks = 0;
-        for (var entry : wants.entrySet()) {
-            Lack lack = entry.getKey();
-            Want want = entry.getValue();
-            if (!lack.isHeader() && ++blocks > MOST_REPEATED && want.attempts > 0) continue;
-            if (nowNanos - want.dueNanos < (lack.isHeader() ? 0 : 2 * checkLagNanos)) continue;
-            if ((leader + want.attempts) % seats == self) want.attempts++;
-            requests.add(new Request((leader + want.attempts) % seats, lack));
-            int doublings = Math.min(want.attempts++ / seats, MAX_DOUBLINGS);
-            want.dueNanos = nowNanos + ((roundTripNanos + timing.nanos(Span.SILENCE)) << doublings);
-        }
+        wants.forEach((lack, want) -> {
+            if (nowNanos - want.dueNanos < (lack.isHeader() ? 0 : 2 * checkLagNanos)) return;
+            List<Hash> lacking = missing.apply(lack);
+            for (int attempt = want.attempts; attempt < want.attempts + seats; attempt++) {
+                int seat = (leader + attempt) % seats;
+                if (seat == self) continue;
+                Debt debt = debts.get(seat);
+                List<Hash> asked = lack.isHeader() || want.attempts == 0 ? lacking : debt.allows(lacking, nowNanos);
+                if (asked.isEmpty()) continue;
+                if (!lack.isHeader()) debt.asked(asked, nowNanos);
+                requests.add(new Request(seat, lack, asked));
+                int doublings = Math.min(attempt / seats, MAX_DOUBLINGS);
+                want.dueNanos = nowNanos + ((roundTripNanos + timing.nanos(Span.SILENCE)) << doublings);
+                want.attempts = attempt + 1;
+                return;
+            }
+        });
         return requests;
     }
 

@@ -174,7 +174,8 @@ final class EpochService {
 
     /// A member has sent a batch, which the pool may have no use for. So the blocks that came before it are looked
     /// at first. Returns whether this node leads and is waiting for exactly that batch.
-    boolean relayed(Batch batch) {
+    boolean relayed(Peer.Node from, Batch batch) {
+        fetcher.delivered(seat.committee().seatOf(from.name()), batch);
         if (hasUnreadProposal) advanceNow();
         return proposer.awaits(batch);
     }

@@ -71,15 +71,20 @@ final class Fetcher {
                     seat.now());
     }
 
+    void delivered(int member, Batch batch) {
+        wants.delivered(member, batch.hash());
+    }
+
     void tick() {
         long nowNanos = seat.now();
         int leader = consensus.leader();
         long roundTripNanos = node.timeouts().roundTripNanos();
         for (var request : wants.takeDue(
-                this::stillLacks, leader, roundTripNanos, node.arrivals().lagNanos(nowNanos), nowNanos)) {
+                this::missing, leader, roundTripNanos, node.arrivals().lagNanos(nowNanos), nowNanos)) {
             Hash block = request.lack().block();
-            Link link = tree.get(block);
-            seat.send(request.seat(), link == null ? new WantBlock(block) : new WantBatches(block, tree.missing(link)));
+            seat.send(
+                    request.seat(),
+                    request.lack().isHeader() ? new WantBlock(block) : new WantBatches(block, request.hashes()));
         }
         List<Long> held = node.batches().reach(tree.root().heads().byBank().size());
         if (leader != toldSeat || !held.equals(told)) seat.send(leader, new Holding(held));
@@ -87,9 +92,10 @@ final class Fetcher {
         toldSeat = leader;
     }
 
-    private boolean stillLacks(Wants.Lack lack) {
+    private List<Hash> missing(Wants.Lack lack) {
         Link link = tree.get(lack.block());
-        return lack.isHeader() ? link == null : link != null && !link.isWhole();
+        if (lack.isHeader()) return link == null ? List.of(lack.block()) : List.of();
+        return link == null ? List.of() : tree.missing(link);
     }
 
     /// Sends the header and its ancestors, newest first, so that each vouches for the next.

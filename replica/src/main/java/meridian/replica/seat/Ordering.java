@@ -210,7 +210,7 @@ public final class Ordering implements Part {
         switch (message) {
             case RelayedBatch(var batch)
             when service != null && service.seat().others().contains(from) -> {
-                admit(new Pooled(batch, arrivedNanos), service.relayed(batch) ? Source.AWAITED : Source.RELAYED);
+                admit(new Pooled(batch, arrivedNanos), service.relayed(from, batch) ? Source.AWAITED : Source.RELAYED);
                 advance();
             }
             case OfferAct(var act) when service != null -> actDesk.offer(from, act);
