@@ -33,6 +33,7 @@ import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Either of a bank's two gateways takes any call, and one serves when the other fails, with no operator and no fight.
 class FailoverTest {
@@ -177,6 +178,22 @@ class FailoverTest {
                 Stream.of(old, unindexed, open)
                         .map(each -> send(spare, each).status())
                         .toList());
+    }
+
+    /// The checker excuses all that a spare's earlier life forwarded, although the ledger shows what of it was paid.
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestartedSpareThatIsCutOffDoesNotRefuseWhatItsLastLifePaid(boolean canFetchTheChain) {
+        consortium.network().drop(envelope -> !canFetchTheChain && envelope.isTo(spare) && envelope.carries(ClientMessage.Reply.class));
+        Operation paid = transfer(1);
+        assertTrue(send(spare, paid).isApplied());
+        spare.cutPower();
+        spare.start();
+        consortium.runFor(ofSeconds(2));
+        consortium.network().isolate(List.of(spare));
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(canFetchTheChain ? Status.APPLIED : Status.PENDING, send(spare, paid).status());
     }
 
     @Test
