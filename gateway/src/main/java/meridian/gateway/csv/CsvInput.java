@@ -24,8 +24,7 @@ import org.apache.commons.csv.CSVRecord;
 /// The separator may be a comma, semicolon, tab or bar. Letter case and order of the columns, a title above the header,
 /// empty rows and spaces around cells make no difference. Nothing else is passed over, but a column whose name starts
 /// with `#`. Whatever is out of place ends the reading with a [MalformedException] that names the row, and that may
-/// come
-/// after the last row was passed on. Rows are numbered as a spreadsheet shows them.
+/// come after the last row was passed on. Rows are numbered as a spreadsheet shows them.
 public final class CsvInput {
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
     private static final Pattern ACCOUNT = Pattern.compile("[a-z][a-z0-9_-]*-[0-9]+");

@@ -7,8 +7,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.wire.Writer;
 
 /// A treasury key's signature on the terms of an issue or a redemption, not yet known to be valid. The ledger checks
-/// it,
-/// so whoever holds only a bank's payment key or tokens can approve nothing.
+/// it, so whoever holds only a bank's payment key or tokens can approve nothing.
 ///
 /// @param expiresMs signed too, so that nobody who has seen an approval can renew it for ever
 public record Consent(long expiresMs, Signature signature) {

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The headers of each member's latest proposals, valid or not. A PROPOSE does not name its block's parent, so only the
 /// receiver of a header can tell that it does not stand on the proposal below it. That one comes from its signer too,
-/// or
-/// as a stray from whoever was shown it.
+/// or as a stray from whoever was shown it.
 final class Parents {
     /// Four seconds of the quickest leader, and a stray takes one to arrive.
     private static final int KEPT_EACH = 1024;

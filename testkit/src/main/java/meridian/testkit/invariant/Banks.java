@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Holds everything that gateways tell their banks against the [Chain]. A gateway is known by its machine's name, so
 /// what it has returned binds its later lives too. It also binds the bank's other gateways, unless a read brings a
-/// floor
-/// of its own.
+/// floor of its own.
 public final class Banks {
     private final Checker checker;
     private final Map<Integer, BankRecord> records = new HashMap<>();

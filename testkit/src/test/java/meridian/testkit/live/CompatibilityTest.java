@@ -97,8 +97,7 @@ class CompatibilityTest {
     }
 
     /// `scripts/make-killed-fixture` recorded it. Three of the four members had locked height 105, and none knew it to
-    /// be
-    /// final. So that block must be kept, and the next ends the epoch.
+    /// be final. So that block must be kept, and the next ends the epoch.
     @Test
     void whatTheFirstReleaseHadCertifiedOrLockedWhenItWasKilledUnderLoadCarriesOver() throws Exception {
         Path home = dir.resolve("killed");

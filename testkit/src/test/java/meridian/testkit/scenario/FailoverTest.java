@@ -184,7 +184,10 @@ class FailoverTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRestartedSpareThatIsCutOffDoesNotRefuseWhatItsLastLifePaid(boolean canFetchTheChain) {
-        consortium.network().drop(envelope -> !canFetchTheChain && envelope.isTo(spare) && envelope.carries(ClientMessage.Reply.class));
+        consortium
+                .network()
+                .drop(envelope ->
+                        !canFetchTheChain && envelope.isTo(spare) && envelope.carries(ClientMessage.Reply.class));
         Operation paid = transfer(1);
         assertTrue(send(spare, paid).isApplied());
         spare.cutPower();
@@ -193,7 +196,9 @@ class FailoverTest {
         consortium.network().isolate(List.of(spare));
         consortium.runFor(ofSeconds(3));
 
-        assertEquals(canFetchTheChain ? Status.APPLIED : Status.PENDING, send(spare, paid).status());
+        assertEquals(
+                canFetchTheChain ? Status.APPLIED : Status.PENDING,
+                send(spare, paid).status());
     }
 
     @Test

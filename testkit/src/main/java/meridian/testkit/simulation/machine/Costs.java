@@ -15,8 +15,7 @@ public record Costs(
     public static final Costs REAL = new Costs(5_000, 20_000, 45_000, 1, 5, 3, 600);
 
     /// Makes each operation and each byte stand for so many, so that a run reaches capacity with few of them. Blocks
-    /// and
-    /// votes come at their true rate, and keep their true cost.
+    /// and votes come at their true rate, and keep their true cost.
     public Costs scaled(int perOperation, int perByte) {
         return new Costs(
                 message,

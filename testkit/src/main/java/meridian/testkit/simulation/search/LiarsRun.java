@@ -18,8 +18,7 @@ import meridian.testkit.simulation.search.Counts.Measure;
 import meridian.testkit.simulation.search.liar.Cabal;
 
 /// A plot with up to f liars that compose their messages, and nothing else wrong, so that every promise about time
-/// holds
-/// throughout. Most runs are short, because one lasts for as long as anybody waits: only a strategy that works is
+/// holds throughout. Most runs are short, because one lasts for as long as anybody waits: only a strategy that works is
 /// costly.
 final class LiarsRun {
     private static final Duration PROVED_WITHIN = Duration.ofSeconds(30);

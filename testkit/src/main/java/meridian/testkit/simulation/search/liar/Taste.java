@@ -52,8 +52,7 @@ final class Taste {
     }
 
     /// For a departure from honest conduct that the lie does not need. Half of all strategies have hardly any, since
-    /// many
-    /// at once only get a liar deposed before any of them tells.
+    /// many at once only get a liar deposed before any of them tells.
     boolean hasQuirk(String question, double probability) {
         return likes(question, probability * restlessness);
     }
