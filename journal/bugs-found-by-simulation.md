@@ -203,6 +203,11 @@ reason, and no longer made nodes catch up under wrong clocks. The table shows wh
 Seed 3563 was a mistake of the plot too. A suspension took effect just before the worst day, and the plot handed that bank's report to
 the ceremony, which refused it and named the bank. The plot now leaves such a bank out, as the manual tells operators to.
 
+Seeds 5297, 5351 and 5452 blamed honest voters for a first block that "the leader did not propose". The checker had missed a proposal
+that came before it knew the epoch, as in seed 2024. On the build where they failed, all three pass with 8a338070 alone, which changes no
+node. Seed 7069 is of the kind of 3099 ([turns-under-attack.md](turns-under-attack.md)): its trace on b78dd269 shows members handing the
+turn to each other for 10 s in a view that finalized nothing. `UnfinishedTurnsTest` holds the cure.
+
 ## Found by fuzzing
 
 | Input | Was | Now |

@@ -44,10 +44,9 @@ transfers, and a light load was then an overload too. Replies of 512 KB were wro
 cores that it began with. With both corrected, 60 seeds of 60 pass.
 
 The rate (25,000/s to 12,000), the gateways' windows and the least share of a core (0.3 to 0.4) had been eased along with those
-corrections, for no such reason. They are restored, and **seed 87 fails**: a member with 0.38 cores asked for each block's batches
+corrections, for no such reason. They are restored, and **seed 87 failed**: a member with 0.38 cores asked for each block's batches
 every 50 ms, 650 times in all, and read 2,900 copies for 20 s, with its peers' offers queued behind them, so it could choose no source. `Wants`
-now repeats requests for only the first four blocks. Seed 10307, whose starved member was late too, passes with that, and 87 still fails. Left to try: bound the bytes that are asked for and have not
-come, or give offers a lane of their own.
+was made to repeat requests for only the first four blocks. Seed 10307 passed with that, and 87 did not. The next section has the cure.
 
 **Finding the stuck overload** took three things that the plot lacked. The searches' cost was not among them.
 
@@ -60,6 +59,28 @@ come, or give offers a lane of their own.
 A gateway gives a search 5 s, so the ledger sticks only once a member's queue is that long, and that takes many gateways that keep
 asking for several seconds. Thirty banks with the windows of eight failed with the cures too: the first second lets in over 5 s of
 work, so that plot divides the windows among the banks. A short, steep overload on a ledger with large windows is not cured.
+
+## Copies that a member asks for
+
+The missing principle: **no timeout can tell a lost answer from one that waits in the asker's own queue.** In seed 87 that queue was
+many seconds long, and most of what the member read it had already.
+
+| Repeats for batches | Relayed batches read in seed 87 | Result |
+|---|---|---|
+| For the first four blocks, on a timer | 3,246 | Fails |
+| None to a member that owes 16 batches, until it has been silent for 2 s | 2,106, of 424 different ones | Fails. The queue was longer than 2 s, so each lapse added a block's worth |
+| To such a member only for one batch, every 400 ms. Its arrival clears the debt (`Debt`, 40d306b5) | 1,191 | Passes |
+
+A lapse that doubles was rejected on paper: after a long partition every member would be in debt, and the repeat would come up to 8 s
+after the healing. A lane for offers was not built: it would let catch-up begin, and leave the CPU on copies. The single batch needs no new
+message, and a liar can hold up only the requests to itself.
+
+A search of about 14,000 seeds had 16 more in which a starved member was late. On the commit before the cure, 7 of those 17 still failed,
+and on the cure none. First requests are not limited, so a member can still ask the leader for a batch that waits in its queue from the
+gateway. The cure was not timed on real processes.
+
+**Votes keep their fixed rate.** Each resend replaces the last, so that load does not grow with a stall. Backing off, with a resend on each
+new connection, was not built: a link that only lost packets heals with no new connection, and the pause would add to the outage.
 
 ## Resends, and the starved members
 
