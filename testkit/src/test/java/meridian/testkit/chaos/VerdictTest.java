@@ -173,6 +173,7 @@ class VerdictTest {
     @CsvSource({
         "PLAIN, ACSC, '', 40/0, true",
         "OTHER_DATE, RJCT, AM05, '', true",
+        "OTHER_DATE, RJCT, DS02, '', false",
         "OTHER_DATE, ACSC, '', 40/0, false",
         "OTHER_DATE, ACSC, '', 41/0, false",
         "PLAIN, RJCT, AM05, '', false"
@@ -184,6 +185,16 @@ class VerdictTest {
         run.report(wording, status, code, place, wording);
         if (isRight) assertBreaks();
         else assertBreaks(Promise.STATUS_TRUE);
+    }
+
+    @Test
+    void aPaidTransactionMayFindItsIdCancelledOnlyInTheRowOfAFlawedOne() throws IOException {
+        run.payOrder(40);
+        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.NO_CREDITOR, Wording.PLAIN);
+        run.report(Wording.PLAIN, "RJCT", "DS02", "", Wording.PLAIN);
+        assertBreaks();
+        run.report(Wording.PLAIN, "RJCT", "DS02", "", Wording.OTHER_TEXT, Wording.PLAIN);
+        assertBreaks(Promise.STATUS_TRUE);
     }
 
     @Test

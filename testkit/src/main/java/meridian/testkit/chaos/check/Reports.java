@@ -69,18 +69,24 @@ final class Reports {
         return "";
     }
 
-    /// Without a UETR a transaction belongs to its message. In another one it may be named as a duplicate, or
-    /// find its id used up by the rejection of a flawed transaction that came before it in its own.
+    /// Whatever else comes under a paid id is named as a duplicate. Without a UETR an id belongs to a place in the
+    /// message, so a transaction that moves to the front may find that id used up by a flawed one's rejection.
     private static String flawBetween(Report settled, Report other) {
         boolean isSame = settled.wording() == other.wording();
         if (isSettled(other)) {
             if (isSame == settled.place().equals(other.place())) return "";
             return isSame ? "one transaction paid twice" : "one payment for two transactions";
         }
-        boolean isResend = settled.hasUetr() || settled.message().equals(other.message());
-        boolean isExplained = other.code().equals("AM05")
-                || (other.code().equals("DS02") && isFlawed(settled.message().getFirst()));
-        return isSame && (isResend || !isExplained) ? "both ACSC and RJCT" : "";
+        if (isSame && (settled.hasUetr() || settled.message().equals(other.message()))) return "both ACSC and RJCT";
+        if (other.code().equals("AM05")) return "";
+        if (settled.hasUetr() || rowOf(settled) == rowOf(other)) return "a duplicate that is not named";
+        boolean isExplained =
+                other.code().equals("DS02") && isFlawed(settled.message().getFirst());
+        return isSame && !isExplained ? "both ACSC and RJCT" : "";
+    }
+
+    private static int rowOf(Report report) {
+        return report.message().indexOf(report.wording());
     }
 
     private static boolean isFlawed(Wording wording) {
