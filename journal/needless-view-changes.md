@@ -61,7 +61,10 @@ Each row removes one rule. [turns.md](turns.md) has the limit that follows pause
 | Forked banks | It also sends the voters another chain 25 ms earlier, with no turns: the same | 60 | 89 |
 | The pause after f+1 failed views | No proposal arrives for 6 s; all are 80 ms late: view changes | 8; 7 | 8; 7 |
 
-The last gained nothing, and went. The silence's own timer has no test that fails without it.
+The last gained nothing in those runs, so we removed it in `def73653`. But after a storm of 400 views with slow disks, the longest wait
+was then 1.59 s, where a scenario allows 1.5. It is back. That is one seed, and we have not traced how the pause helps there.
+
+The silence's own timer has no test that fails without it.
 
 The cold allowance is a loss where only one member stumbles. It stays for restarts in which every JVM is cold, which the
 simulator cannot show: see [crowded-restart.md](crowded-restart.md).
@@ -79,10 +82,10 @@ whole claims, the turn's clock and order, skipping a proved cheat).
 
 | | The release | With turns | With a clock for each member | Now |
 |---|---|---|---|---|
-| Lines | 946 | 1,166 | 1,268 | 1,263 |
+| Lines | 946 | 1,166 | 1,268 | 1,266 |
 | Named constants and settings | 31 | 23 | 23 | 20 |
 
-We expected the measurements to retire several rules, and all but one earned their place. The next candidate is padding, at about 70
+We expected the measurements to retire several rules, and they retired only parts of the slowness detector. The next candidate is padding, at about 70
 lines: a lying member's bank can fill the log as fast with valid batches, so the rule may bound little that the turn does not.
 
 ## Wrong guesses

@@ -39,9 +39,9 @@ public final class Timeouts {
         viewsSinceFinalization = 0;
     }
 
-    /// Whether the last view finalized nothing, and this one has not yet.
-    public boolean hasViewFailed() {
-        return viewsSinceFinalization > 1;
+    /// How many whole views in a row have finalized nothing.
+    public int failedViews() {
+        return Math.max(0, viewsSinceFinalization - 1);
     }
 
     public long roundTripNanos() {

@@ -275,6 +275,9 @@ final class LeaderWatch {
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
+        // If more leaders in a row have failed than can be faulty, this pause keeps the views from spinning.
+        if (node.timeouts().failedViews() > seat.committee().faults()
+                && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
         if (node.cheats().contains(seat.committee().member(leader).votingKey())) return Doubt.CHEATING;
         if (heartbeats.isGone(leader) || silenceDeadline().stream().anyMatch(deadline -> nowNanos - deadline >= 0))
             return Doubt.SILENT;
