@@ -42,6 +42,14 @@ that was not enough: a starved gateway has those too, and ten runs each resent 3
 given up, so it must not be the answer to an overload. A woken gateway that is full now holds the write for the rest of
 that second, and then admits or refuses it.
 
+**A second to look in is not a look.** In seed 280407 a spare woke, saw a head beyond its index, and spent the second asking
+a dead node for the missing batches. It then refused an id that was in them, because "little is missing" was good enough. Two
+siblings were found by reading: a spare, or a full writer, that woke while cut off refused once the second had passed, with
+nothing seen at all. A refusal now rests on evidence. The index must reach every head that was seen, and a call that came as the
+gateway woke needs a head that was asked for since. Otherwise the answer is `pending`. Later calls to a gateway that is cut off
+are refused as before, since it could not know. A head that a quorum's poll confirms would be stronger, but cannot be had in an
+outage, and in an overload it would turn refusals into `pending` again. So a stale node's head still counts as a look.
+
 ## The read floor
 
 A bank must never see a lower height than before, at either of its gateways.

@@ -101,9 +101,9 @@ final class BankChain {
         return headSeen && knownLength() - length() <= TAIL_BATCHES;
     }
 
-    /// Whether the index has all that this gateway ever had of the chain, and little is known to be missing.
+    /// Whether the index has all that this gateway ever had of the chain, and nothing is known to be missing.
     boolean isIndexed() {
-        return isNearlyCurrent() && length() >= longestHeld && unindexedOperations == 0;
+        return isCurrent() && length() >= longestHeld && unindexedOperations == 0;
     }
 
     int unindexedOperations() {

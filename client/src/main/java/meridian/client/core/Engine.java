@@ -280,6 +280,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         tenure.tick();
         spare.tick();
         guests.tick();
+        if (fitness.owesALook()) rosters.poll();
         rosters.answerBarredCallers();
         status = measure();
     }

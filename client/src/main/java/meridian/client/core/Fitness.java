@@ -33,6 +33,7 @@ final class Fitness {
     private long ranNanos;
     private long tickNanos;
     private long wokenNanos;
+    private long lookedNanos;
     private long progressNanos;
     private long servedNanos;
     private long chainLength;
@@ -43,7 +44,7 @@ final class Fitness {
         quorumTimeoutNanos = environment.settings().quorumTimeout().toNanos();
         this.certificates = certificates;
         ranNanos = tickNanos = progressNanos = loop.nanoTime();
-        wokenNanos = tickNanos - LOOKING_NANOS;
+        wokenNanos = lookedNanos = tickNanos - LOOKING_NANOS;
         servedNanos = tickNanos - TAKEOVER_NANOS;
     }
 
@@ -68,6 +69,21 @@ final class Fitness {
     /// Whether it was frozen until a moment ago, so that what it knows may be old.
     boolean hasJustWoken() {
         return running() - wokenNanos < LOOKING_NANOS;
+    }
+
+    /// The bank's head has been proven in answer to a question that was first asked at this time.
+    void looked(long askedNanos) {
+        if (askedNanos - lookedNanos > 0) lookedNanos = askedNanos;
+    }
+
+    boolean owesALook() {
+        return hasJustWoken() && lookedNanos - wokenNanos < 0;
+    }
+
+    /// Whether a call may be refused on what is known. One that came as the gateway woke needs a head that was asked
+    /// for since, because the time for a look may have passed without one.
+    boolean hasLookedFor(long calledNanos) {
+        return calledNanos - lookingUntilNanos() >= 0 || lookedNanos - wokenNanos >= 0 || lookedNanos - calledNanos > 0;
     }
 
     long lookingUntilNanos() {

@@ -68,7 +68,7 @@ final class Rosters {
     void poll() {
         if (polling || tenure.state() == GatewayState.STOPPED) return;
         polling = true;
-        var _ = reads.head(0, route(), loop.nanoTime() + TIMEOUT_NANOS).whenComplete((head, _) -> {
+        var _ = look(0, loop.nanoTime() + TIMEOUT_NANOS).whenComplete((head, _) -> {
             polling = false;
             // An opening waits for this, so after an outage there is little pause between attempts.
             if (head == null && tenure.isOpening()) loop.after(PAUSE_WHILE_OPENING, this::poll);
@@ -85,7 +85,7 @@ final class Rosters {
         looking = true;
         long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
         var _ = floor.confirm(deadlineNanos)
-                .thenCompose(height -> reads.head(height, route(), deadlineNanos))
+                .thenCompose(height -> look(height, deadlineNanos))
                 .thenCompose(this::refreshIfChanged)
                 .whenComplete((roster, _) -> {
                     looking = false;
@@ -98,6 +98,14 @@ final class Rosters {
         long now = loop.nanoTime();
         long untilNanos = now + Math.min(deadlineNanos - now, LAG_NANOS);
         return refresh(0, deadlineNanos).thenCompose(_ -> follow(expected, untilNanos));
+    }
+
+    private CompletableFuture<Reads.Head> look(long minHeight, long deadlineNanos) {
+        long askedNanos = fitness.running();
+        return reads.head(minHeight, route(), deadlineNanos).thenApply(head -> {
+            fitness.looked(askedNanos);
+            return head;
+        });
     }
 
     private CompletableFuture<Roster> follow(Predicate<Roster> expected, long untilNanos) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
 ///
 /// A refusal says that this attempt was never sent. It also tells the caller that the gateway knows of no other, so one
-/// that has just woken looks first, and one that has seen another's work says `pending` in its place.
+/// that has just woken looks first, and one that could not look, or has seen work that it has yet to fetch, says
+/// `pending` in its place.
 final class Writes {
     /// Beyond those queued: room for a full window, for retries that wait on it, and for what piles up while the
     /// gateway's process is paused and while it then looks.
@@ -167,8 +168,11 @@ final class Writes {
 
     /// Says whether the index could be read.
     private boolean lookUp(Submission submission, @Nullable Denial denial) {
+        Denial told = denial == null || fitness.hasLookedFor(submission.calledNanos())
+                ? denial
+                : new Denial(Status.PENDING, denial.reason());
         try {
-            Admission.admit(environment.store(), tenure.outbox(), callers, submission, denial);
+            Admission.admit(environment.store(), tenure.outbox(), callers, submission, told);
             return true;
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);

@@ -129,6 +129,52 @@ class TrueAnswersTest {
     }
 
     @Test
+    void aWokenWriterThatIsFullAndCannotLookLeavesItsFirstCallsPending() {
+        SimGateway spare = bank.addSpare();
+        consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
+        overload().run();
+        writer.pause();
+        consortium.network().isolate(List.of(writer));
+        Operation paid = transfer();
+        assertTrue(await(spare.submit(paid, null, ofSeconds(3))).isApplied());
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(Status.PENDING, sendAsItWakes(writer, paid).status());
+    }
+
+    @Test
+    void aWokenSpareWithNoWriterThatCannotLookLeavesItsFirstCallsPending() {
+        consortium.network().drop(envelope -> envelope.carries(ClientMessage.Relay.class));
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(1));
+        spare.pause();
+        consortium.network().isolate(List.of(spare));
+        Payment paid = consortium.awaitCertificate(alice.pay(bob, 10));
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(Status.PENDING, sendAsItWakes(spare, paid.operation()).status());
+    }
+
+    @Test
+    void aSpareRefusesNothingWhileItKnowsOfBatchesThatItLacks() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(1));
+        consortium
+                .network()
+                .drop(envelope -> envelope.isTo(spare)
+                        && envelope.message() instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Chain);
+        Payment paid = consortium.awaitCertificate(alice.pay(bob, 10));
+        consortium.runFor(ofSeconds(1));
+        consortium.network().isolate(List.of(spare));
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(
+                Status.PENDING,
+                await(spare.submit(paid.operation(), null, ofSeconds(3))).status());
+    }
+
+    @Test
     void twoGatewaysThatEachAcceptedAnIdDoNotBothCallItNew() {
         SimGateway spare = bank.addSpare();
         Operation transfer = transfer();
@@ -212,6 +258,12 @@ class TrueAnswersTest {
             stall.end();
             consortium.runFor(ofMillis(500));
         };
+    }
+
+    private Answer sendAsItWakes(SimGateway gateway, Operation operation) {
+        var call = gateway.submit(operation, null, ofSeconds(3));
+        gateway.resume();
+        return await(call);
     }
 
     private Operation transfer() {
