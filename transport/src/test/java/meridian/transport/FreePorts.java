@@ -9,7 +9,7 @@ import meridian.protocol.roster.Address;
 /// Loopback addresses that nothing is listening on. They lie below the ports that the kernel hands out, so that neither
 /// an outgoing connection nor the next call takes one before its test listens there.
 public final class FreePorts {
-    private static final int FIRST = 30_000;
+    private static final int FIRST = 10_000;
     private static final int COUNT = 2700;
 
     /// Processes begin far apart.
