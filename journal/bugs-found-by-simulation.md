@@ -168,6 +168,23 @@ A gateway lets batches gather for longer when they take longer than its quickest
 CPU. It never forgot that quickest batch, so any lasting longer path, such as to a leader in another site, stretched the interval
 to its ceiling for good. The quickest time now rises by 10 ms a second. The test is unchanged, and eight seeds of it give 58 to 66 ms.
 
+### One bad round trip kept a member from asking for 16 s
+
+Seed 260975 on 79475931: a bare quorum was healed and served nothing for ten seconds. One of the three lacked four blocks that were
+final but not certified, so only the other two could give them, and it could not vote without them. It had asked in vain while both were
+down, and had reached the longest backoff, eight round trips. As the first came back, the only sample of that member's round trip was
+the largest there is, 2 s, left from an earlier restart. The next request was fixed for 16 s later. The estimate was soon 26 ms
+again, but nothing looked at it.
+
+The leader's timeouts already had the missing principle: a wait is worked out from what is measured now, and has a cap well inside
+the promise. `Wants` now keeps when it asked instead of when to ask, and waits 2 s at most. Each half has a test in `WantsTest`, and
+`LivenessTest.aMemberThatLastAskedForABlockOverASlowNetworkAsksAgainOnceItIsQuick` fails without them. No other deadline is fixed from a
+measured round trip: catch-up and the gateways' queries back off from settings.
+
+The trace showed two more things, which were effects here and are left as they are. After eight seconds in which views finalized nothing,
+all three members had overdrawn their turns, and views ended as `out_of_turn` every 35 ms. An account lapses ten seconds after it is
+opened, which bounds that. And a member drops fetched headers that it has not backed two views later, even final ones, so it must fetch them again.
+
 ### Close calls
 
 - **Leaders that send heartbeats and nothing else** each cost the full 2 s after a storm of views. Among 30,000 seeds the

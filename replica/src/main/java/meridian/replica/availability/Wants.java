@@ -33,7 +33,9 @@ public final class Wants {
     public record Expected(long height, boolean vouched, int ancestors) {}
 
     private static final class Want {
-        long dueNanos;
+        /// When it was last asked for, or else first wanted.
+        long sinceNanos;
+
         long repeatedNanos;
         int attempts;
 
@@ -90,7 +92,8 @@ public final class Wants {
                         || missing.apply(entry.getKey()).isEmpty());
         var requests = new ArrayList<Request>();
         wants.forEach((lack, want) -> {
-            if (nowNanos - want.dueNanos < (lack.isHeader() ? 0 : 2 * checkLagNanos)) return;
+            long overdueNanos = nowNanos - want.sinceNanos - waitNanos(want.attempts, roundTripNanos);
+            if (overdueNanos < (lack.isHeader() ? 0 : 2 * checkLagNanos)) return;
             List<Hash> lacking = missing.apply(lack);
             for (int attempt = want.attempts; attempt < want.attempts + seats; attempt++) {
                 int seat = (leader + attempt) % seats;
@@ -100,8 +103,7 @@ public final class Wants {
                 if (asked.isEmpty()) continue;
                 if (!lack.isHeader()) debt.asked(asked, nowNanos);
                 requests.add(new Request(seat, lack, asked));
-                int doublings = Math.min(attempt / seats, MAX_DOUBLINGS);
-                want.dueNanos = nowNanos + ((roundTripNanos + timing.nanos(Span.SILENCE)) << doublings);
+                want.sinceNanos = nowNanos;
                 want.attempts = attempt + 1;
                 return;
             }
@@ -109,11 +111,20 @@ public final class Wants {
         return requests;
     }
 
+    /// The ledger may be waiting for this node. So the wait has a cap, and follows the round trip as it is now: one
+    /// that
+    /// was measured during a fault must not outlast the fault.
+    private long waitNanos(int attempts, long roundTripNanos) {
+        if (attempts == 0) return timing.nanos(Span.JITTER);
+        int doublings = Math.min((attempts - 1) / seats, MAX_DOUBLINGS);
+        return Math.min((roundTripNanos + timing.nanos(Span.SILENCE)) << doublings, timing.nanos(Span.MAX_TIMEOUT));
+    }
+
     private Want repeat(Lack lack, long nowNanos) {
         Want want = wants.get(lack);
         if (want == null) {
             want = new Want();
-            want.dueNanos = nowNanos + timing.nanos(Span.JITTER);
+            want.sinceNanos = nowNanos;
             wants.put(lack, want);
         }
         want.repeatedNanos = nowNanos;

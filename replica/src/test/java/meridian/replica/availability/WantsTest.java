@@ -33,6 +33,25 @@ class WantsTest {
     }
 
     @Test
+    void aWaitShrinksWithTheRoundTrip() {
+        wants.batches(header.hash(), 0);
+        assertEquals(1, wants.takeDue(_ -> ONE, 1, 2000 * MILLI, 0, 10 * MILLI).size());
+        assertEquals(List.of(), wants.takeDue(_ -> ONE, 1, 2000 * MILLI, 0, 100 * MILLI));
+        assertEquals(1, wants.takeDue(_ -> ONE, 1, 20 * MILLI, 0, 110 * MILLI).size());
+    }
+
+    @Test
+    void noWaitIsLongerThanTheLongestTimeout() {
+        int requests = 0;
+        for (long millis = 10; millis <= 60_000; millis += 10) {
+            wants.header(header.hash(), new Wants.Expected(7, true, 0), millis * MILLI);
+            requests +=
+                    wants.takeDue(_ -> ONE, 1, 2000 * MILLI, 0, millis * MILLI).size();
+        }
+        assertEquals(30, requests);
+    }
+
+    @Test
     void aBatchThatMayBeWaitingForItsCheckIsNotAskedFor() {
         wants.batches(header.hash(), 0);
         assertEquals(List.of(), wants.takeDue(_ -> ONE, 1, 0, 30 * MILLI, 50 * MILLI));

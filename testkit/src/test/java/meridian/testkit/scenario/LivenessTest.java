@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.Committed;
@@ -21,6 +22,7 @@ import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.WantBlock;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.simulation.Consortium;
@@ -89,6 +91,32 @@ class LivenessTest {
 
         assertServes(consortium);
         assertEquals(5, consortium.bank(0).account(7).certifiedBalance());
+    }
+
+    @Test
+    void aMemberThatLastAskedForABlockOverASlowNetworkAsksAgainOnceItIsQuick() {
+        var consortium = Simulation.withSeed(2).start();
+        SimNode behind = consortium.voters().getFirst();
+        SimNode lost = consortium.voters().getLast();
+        consortium.network().drop(sent -> sent.isFrom(lost) && sent.carries(Committed.class));
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(behind) && (sent.carries(Proposal.class) || sent.carries(FoundBlock.class)));
+        consortium.runFor(ofMillis(500));
+        lost.cutPower();
+        consortium.runFor(ofSeconds(2));
+        consortium.network().delay(Plots::isHeartbeat, ofSeconds(1));
+        consortium.runFor(ofSeconds(5));
+        var asked = new AtomicBoolean();
+        consortium.network().tap((machine, message) -> {
+            if (machine.equals(behind.name()) && message instanceof WantBlock) asked.set(true);
+        });
+        consortium.await("another request", asked::get);
+        consortium.runFor(ofMillis(100));
+
+        consortium.network().heal();
+
+        assertServes(consortium);
     }
 
     @Test
