@@ -205,6 +205,7 @@ opened, which bounds that. And a member drops fetched headers that it has not ba
 | 27, 3628, 7462 and nine more | The worst day left a liar cut off, asked for blocks that f+1 lost disks may take with them, or met a refusal that tells the operator what to do | It heals the network, plans on a node that holds blocks, and needs enough banks for a committee |
 | 29058 | The worst day wiped every archive after the one survivor had pruned, and then expected a gateway to fetch its chain | The run ends there. [security.md](../docs/security.md#beyond-f) names this limit |
 | 89411 | A held-up journal kept a node from signing between the image of its disk and the rollback, so there was nothing to fence | The rollback waits for a vote |
+| 190916, 220236 and 230419 on 79475931 | Before any fault, the member whose disk was to be rolled back gave up its seat to spread the seats, as it should. The plot then waited for a standby to vote | The wait also ends if the chain shows that very swap. A seat lost for any other reason still fails, and a member that has voted must still be fenced: `DiskFaultsTest` |
 | Swaps | The simulated network did not deliver a node's messages to itself, as the real one does, so four members could not replace one of them | Delivered |
 | Mutants | Two removals seemed caught by seed 198, which failed without them too | The script runs the seed again without the removal |
 | `simulate` | A seed that could not be set up ended its thread, and the command reported the few seeds that had passed | It counts as a failure |

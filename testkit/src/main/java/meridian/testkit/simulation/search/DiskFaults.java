@@ -3,6 +3,8 @@ package meridian.testkit.simulation.search;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.protocol.act.Complaint;
+import meridian.protocol.act.Enactment;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.ViewOpened;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
@@ -77,7 +79,7 @@ final class DiskFaults {
                 "every member to vote", () -> consortium.members().stream().allMatch(SimNode::isVoting));
         consortium.runFor(SEVERAL_BLOCKS);
         Volume image = node.disk().copy();
-        letItSign(consortium, node);
+        if (!letItSign(consortium, node)) return;
         node.restore(image);
         var news = List.of(Voted.class, VoteCertified.class, ViewOpened.class, Proposal.class);
         var blindfold = consortium
@@ -92,15 +94,26 @@ final class DiskFaults {
 
     /// A node whose journal is held up signs nothing meanwhile, so its image would not be old at all. The first
     /// vote to leave may be one that the image holds, and the last may never arrive.
-    private static void letItSign(Consortium consortium, SimNode node) {
+    ///
+    /// Returns false if the node has given up its seat to spread the seats, and so owes no vote.
+    private static boolean letItSign(Consortium consortium, SimNode node) {
         var hasSigned = new AtomicBoolean();
         consortium.network().tap((machine, message) -> {
             if (machine.equals(node.name()) && message instanceof Voted) hasSigned.set(true);
         });
         consortium.runFor(SEVERAL_BLOCKS);
         hasSigned.set(false);
-        consortium.await(node + " to vote", hasSigned::get);
+        consortium.await(node + " to vote", () -> hasSigned.get() || wasCrowdedOut(consortium, node));
+        if (!hasSigned.get()) return false;
         consortium.runFor(SEVERAL_BLOCKS);
+        return true;
+    }
+
+    private static boolean wasCrowdedOut(Consortium consortium, SimNode node) {
+        var crowded = new Complaint(node.name(), Complaint.Reason.CROWDED);
+        return !consortium.roster().isSeated(node.name())
+                && consortium.chain().deeds().stream()
+                        .anyMatch(deed -> deed instanceof Enactment.Swapped swapped && crowded.equals(swapped.complaint()));
     }
 
     /// It is restarted, since it may be about to stop for a failure that it has already met.
