@@ -113,7 +113,8 @@ final class DiskFaults {
         var crowded = new Complaint(node.name(), Complaint.Reason.CROWDED);
         return !consortium.roster().isSeated(node.name())
                 && consortium.chain().deeds().stream()
-                        .anyMatch(deed -> deed instanceof Enactment.Swapped swapped && crowded.equals(swapped.complaint()));
+                        .anyMatch(deed ->
+                                deed instanceof Enactment.Swapped swapped && crowded.equals(swapped.complaint()));
     }
 
     /// It is restarted, since it may be about to stop for a failure that it has already met.
