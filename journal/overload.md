@@ -79,6 +79,11 @@ A search of about 14,000 seeds had 16 more in which a starved member was late. O
 and on the cure none. First requests are not limited, so a member can still ask the leader for a batch that waits in its queue from the
 gateway. The cure was not timed on real processes.
 
+Of 200 fresh overload seeds with a few banks on the cure, and 200 more on ab7dcc1e, none failed. Of 50 with 30 banks on ab7dcc1e, two did.
+311877 did not serve its light load. **311837 is not cured,** though later builds shift it to a pass. It has no flood of copies. Its member has 0.33
+cores, and gets two answers of blocks a second while the ledger makes up to 150 blocks a second. It fetched the state of height 329 at
+20.5 s, began four more fetches, and loaded none until 30.4 s. The rule that a state is not loaded when a newer is sure to come is the suspect.
+
 **Votes keep their fixed rate.** Each resend replaces the last, so that load does not grow with a stall. Backing off, with a resend on each
 new connection, was not built: a link that only lost packets heals with no new connection, and the pause would add to the outage.
 
