@@ -28,12 +28,12 @@ final class Pay {
         expect(
                 List.of(StatusEnum.APPLIED, StatusEnum.APPLIED, StatusEnum.DECLINED),
                 several.stream().map(Outcome::getStatus).toList());
-        expect(true, several.getFirst().getReplayed());
+        expect(true, several.get(0).getReplayed());
 
         Operation cancel = new Operation().kind(Operation.KindEnum.CANCEL).id(UUID.randomUUID());
         expect(StatusEnum.CANCELLED, api.submitOperation(cancel, WAIT_MS, null, null, null).getStatus());
         expect(paid.getHeight(), api.getTransfer(first.getId(), null, WAIT_MS).getHeight());
-        expect(first.getId(), api.getFeed(paid.getHeight(), paid.getIndex(), paid.getHeight(), WAIT_MS).getEntries().getFirst().getId());
+        expect(first.getId(), api.getFeed(paid.getHeight(), paid.getIndex(), paid.getHeight(), WAIT_MS).getEntries().get(0).getId());
         expect("B01", api.getStatus().getBank());
         expect(true, api.getLedger(null, WAIT_MS).getDay() >= 1);
 
