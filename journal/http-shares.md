@@ -67,3 +67,11 @@ build also had other changes, so the measure is the CPU-seconds of the gateway's
   takes their addresses, which behind a load balancer are all the same.
 - A small body of very many elements is parsed on a socket thread before it is charged.
 - A handshake runs on threads of its own, but the drill has no TLS case.
+
+## Half-closing over TLS
+
+`ServerIdentityTest` sent two requests and closed its side, and now and then got no answer. The first guess was that the end of the
+input overtook a handshake step on another thread. Holding that event back cured nothing. A trace showed that the test failed
+whenever the requests and the `close_notify` came in one read: the connection closed before any answer left. We take it that Netty's
+BoringSSL engine ends both directions on `close_notify`. To a caller that is a broken connection, after which the manual has it
+resend. The test is about keys, so it now ends with `Connection: close`, and the manual states the limit.

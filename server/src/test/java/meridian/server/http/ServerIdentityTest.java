@@ -54,9 +54,9 @@ class ServerIdentityTest {
                         .createSocket(
                                 settings.listen().host(), settings.listen().port())) {
             socket.setSoTimeout(30_000);
-            socket.getOutputStream()
-                    .write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".repeat(2).getBytes(StandardCharsets.UTF_8));
-            socket.shutdownOutput();
+            String head = "GET / HTTP/1.1\r\nHost: x\r\n";
+            String requests = head + "\r\n" + head + "Connection: close\r\n\r\n";
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
             String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             assertEquals(3, answers.split("no_such_path", -1).length, answers);
         }
