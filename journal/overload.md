@@ -87,6 +87,27 @@ cores, and gets two answers of blocks a second while the ledger makes up to 150 
 **Votes keep their fixed rate.** Each resend replaces the last, so that load does not grow with a stall. Backing off, with a resend on each
 new connection, was not built: a link that only lost packets heals with no new connection, and the pause would add to the outage.
 
+## Copies that a gateway sends
+
+In seeds 180157, 180277, 220477, 270387 and 280547 a light load was not served 5 s after the overload. Counting each member's
+messages showed one cause. A member read every batch about four times from its gateway, and one that had once fallen behind up to
+eight times more from its peers. So a third member, with a whole core or more, fell behind too, and the quorum was gone.
+
+The gateway had the same fault as `Wants`: it took a stall for a loss. It resent 64 batches or 128 KiB, which for most banks is all
+that they have in flight, and in an overload every gateway stalls. Now a stall resends the oldest batch alone. More follow on a sign
+of loss: exactly what was resent has landed, or a member has just connected.
+
+| With | The five seeds | Seed 311877 | Copies from gateways for each batch |
+|---|---|---|---|
+| Neither cure | All fail | Not run | 2.5 to 3.3 |
+| The gateway's alone | All are served. In 280547 a starved member is then late | Not run | 0.07 to 0.4, in three of the five |
+| `Debt` alone | All pass | Fails | 2.2 in 311877 |
+| Both | All pass | Passes | 0.24 in 311877 |
+
+Any change shifts a seed, so the copies say more than the passes do. The price is one more pause of 200 ms when several batches are
+lost on a connection that stays up.
+Over 140 seeds, the mean time to resume after the faults went from 353 to 400 ms. It was not timed on real processes.
+
 ## Resends, and the starved members
 
 On a quiet machine with three drills side by side, 800,000/s against 153,000 to 262,000/s certified:
