@@ -206,8 +206,8 @@ final class Outbox {
     /// however slowly, is never resent.
     ///
     /// A stall usually means that the members are busy, and each copy costs every one of them a hash of every
-    /// operation. So only the oldest goes, unless there is a sign of loss: a member has just come, and may have dropped
-    /// what it got while it loaded, or exactly what was resent has landed.
+    /// operation. So only the oldest goes, unless there is a sign of loss: a member has just come, and may have
+    /// dropped what it got while it loaded, or exactly what was resent has landed.
     boolean resendIfStalled() {
         if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
         progressNanos = loop.nanoTime();
