@@ -108,6 +108,12 @@ Any change shifts a seed, so the copies say more than the passes do. The price i
 lost on a connection that stays up.
 Over 140 seeds, the mean time to resume after the faults went from 353 to 400 ms. It was not timed on real processes.
 
+**Two of 210 fresh seeds still fail with both cures.** In 600357 a starved member fetches one state after another and is not current
+in 20 s. In 602727, which passes without the gateway's cure, the ledger had recovered and one gateway had not: it had missed the results
+of batches certified seconds before, nodes declined its questions for 3 s, and it then read a few batches a page. It counted those
+batches as backlog and refused the probe, 0.3 s before it had them all. Left to try: count as backlog only what lies beyond the
+bank's proven head.
+
 ## Resends, and the starved members
 
 On a quiet machine with three drills side by side, 800,000/s against 153,000 to 262,000/s certified:
