@@ -10,6 +10,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [one-chain](one-chain.md): Why a leader must sign one chain in a view, and version 2 of the header.
 - [turns](turns.md): Leading in turns, and judging a leader by its deadlines.
 - [turns-under-attack](turns-under-attack.md): What turns gave a liar, and how it was taken back.
+- [leader-failure-on-machines](leader-failure-on-machines.md): What a failed leader and a swap cost on real machines.
 - [replacing-a-leader](replacing-a-leader.md): How release 1.0.0 decided to give up on a leader.
 - [pacing](pacing.md): How much a leader keeps in flight, and how often it proposes.
 - [fence](fence.md): A node that has forgotten what it signed.
@@ -75,3 +76,4 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [checking-answers](checking-answers.md): Checking the answers on real processes.
 - [benchmark](benchmark.md): How the benchmark checks a million transfers a second.
 - [operating-drills](operating-drills.md): What running the manual found.
+- [release-1-figures](release-1-figures.md): All that was measured on release 1.0.0.

@@ -57,7 +57,7 @@ and the gateways became faster along the way, so only neighbouring rows compare.
 | To 30 ms | 643 ms at 1,700,000/s | |
 | To 30 ms, four times as slowly | 192 ms at 1,700,000/s | 2,062,000/s, 132 ms |
 | To 18 ms, as slowly | | 1,693,000/s, 172 ms. That bank shared a crowded machine; small banks on others had 119 to 122 |
-| **To 25 ms, as slowly** | [Chosen](../docs/performance.md#capacity), between the two | |
+| **To 25 ms, as slowly** | [Chosen](release-1-figures.md#capacity), between the two | |
 
 A trace of each block explained the second row. Near the limit any hiccup makes a backlog, and a quick controller answered
 by narrowing the window from 8 to 5 MB within half a second. Fair queueing then left the whole backlog to the largest bank.
