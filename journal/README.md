@@ -10,6 +10,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [one-chain](one-chain.md): Why a leader must sign one chain in a view, and version 2 of the header.
 - [turns](turns.md): Leading in turns, and judging a leader by its deadlines.
 - [turns-under-attack](turns-under-attack.md): What turns gave a liar, and how it was taken back.
+- [needless-view-changes](needless-view-changes.md): Skipping a slow leader in place of deposing it, and what each rule gains.
 - [leader-failure-on-machines](leader-failure-on-machines.md): What a failed leader and a swap cost on real machines.
 - [replacing-a-leader](replacing-a-leader.md): How release 1.0.0 decided to give up on a leader.
 - [pacing](pacing.md): How much a leader keeps in flight, and how often it proposes.
