@@ -94,7 +94,7 @@ messages showed one cause. A member read every batch about four times from its g
 eight times more from its peers. So a third member, with a whole core or more, fell behind too, and the quorum was gone.
 
 The gateway had the same fault as `Wants`: it took a stall for a loss. It resent 64 batches or 128 KiB, which for most banks is all
-that they have in flight, and in an overload every gateway stalls. Now a stall resends the oldest batch alone. More follow on a sign
+that they have in flight, and in an overload every gateway stalls. We tried resending the oldest batch alone (`912802d5`), with more on a sign
 of loss: exactly what was resent has landed, or a member has just connected.
 
 | With | The five seeds | Seed 311877 | Copies from gateways for each batch |
@@ -107,6 +107,13 @@ of loss: exactly what was resent has landed, or a member has just connected.
 Any change shifts a seed, so the copies say more than the passes do. The price is one more pause of 200 ms when several batches are
 lost on a connection that stays up.
 Over 140 seeds, the mean time to resume after the faults went from 353 to 400 ms. It was not timed on real processes.
+
+**The gateway's cure was taken out again.** With it `LivenessTest.tidyingUpAfterAStormOfViewsHoldsUpNoVoteForLong` waited 1.507 s, over its 1.5, and
+without it the test passes. That margin is thin either way, and we did not trace the extra wait. So gateways still send copies in an overload. A sign
+of loss that costs no pause, such as members saying how far they hold the bank's chain, is the next thing to try.
+
+A search of 7,885 fresh seeds, all plots, on the build with both cures (`6364ade0`) failed seven, all in the overload plot. In 172397, 192157, 192347,
+212397, 252357 and 282557 a starved member was not current in 20 s, and in 192607 the light load was not served. Before these cures, 25 of 9,205 failed there.
 
 **Two of 210 fresh seeds still fail with both cures.** In 600357 a starved member fetches one state after another and is not current
 in 20 s. In 602727, which passes without the gateway's cure, the ledger had recovered and one gateway had not: it had missed the results

@@ -31,7 +31,8 @@ final class Outbox {
     /// A bank with less than this in flight is not the cause of an overload, and is not refused for one.
     private static final int BACKLOG_BYTES = 64 << 10;
 
-    /// What is sent again on the first sign that batches were lost.
+    /// A stall usually means that the members are busy, not that they lack the batches, and each copy costs every one
+    /// of them a signature check and a hash of every operation.
     private static final int STALL_RESEND_BYTES = 128 << 10;
 
     private static final int STALL_RESEND_BATCHES = 64;
@@ -68,8 +69,7 @@ final class Outbox {
     private long lastTookNanos;
     private long resendGapNanos;
     private long resentThrough;
-    private int resendScale;
-    private boolean hasNewMember;
+    private int resendScale = 1;
 
     Outbox(Environment environment, Inbox inbox, Nodes nodes, Signer signer) {
         this.environment = environment;
@@ -192,8 +192,7 @@ final class Outbox {
         pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
         // The time before a resend may have been a loss, which says nothing of the ledger's speed.
         lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);
-        if (sequenceOf(parcel) > resentThrough) resendScale = 0;
-        hasNewMember = false;
+        if (sequenceOf(parcel) > resentThrough) resendScale = 1;
         progressed();
     }
 
@@ -204,10 +203,6 @@ final class Outbox {
 
     /// Sends the oldest batches again if nothing has landed for a while, and says whether it did. A backlog that moves,
     /// however slowly, is never resent.
-    ///
-    /// A stall usually means that the members are busy, and each copy costs every one of them a hash of every
-    /// operation. So only the oldest goes, unless there is a sign of loss: a member has just come, and may have
-    /// dropped what it got while it loaded, or exactly what was resent has landed.
     boolean resendIfStalled() {
         if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
         progressNanos = loop.nanoTime();
@@ -216,18 +211,17 @@ final class Outbox {
         long longerNanos = resendGapNanos
                 + resendGapNanos / (inFlight.element().batch().header().isOpening() ? 16 : 1);
         resendGapNanos = Math.max(resendGapNanos, Math.min(longerNanos, LONGEST_RESEND_GAP_NANOS));
+        // Landing just what was resent, and nothing after it, shows that more was lost.
         if (sequenceOf(inFlight.element()) == resentThrough + 1)
-            resendScale = Math.clamp(2L * resendScale, 1, MAX_RESEND_SCALE);
-        else resendScale = hasNewMember ? Math.max(1, resendScale) : 0;
+            resendScale = Math.min(2 * resendScale, MAX_RESEND_SCALE);
         resentThrough = resend(nodes.members(), resendScale * STALL_RESEND_BYTES, resendScale * STALL_RESEND_BATCHES);
         return true;
     }
 
     /// For members that may have none of them. Their return may end an outage, so the pauses start short again.
     void resendTo(Collection<Peer.Node> members) {
-        if (members.isEmpty()) return;
-        hasNewMember = true;
-        resendGapNanos = Math.min(resendGapNanos, settings.resendAfter().toNanos());
+        if (!members.isEmpty())
+            resendGapNanos = Math.min(resendGapNanos, settings.resendAfter().toNanos());
         resend(members, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
@@ -239,7 +233,7 @@ final class Outbox {
         return inFlightByHash;
     }
 
-    /// Sends at least one, and returns the sequence of the last.
+    /// Returns the sequence of the last batch sent.
     private long resend(Collection<Peer.Node> members, int enoughBytes, int enoughBatches) {
         int bytes = 0;
         int batches = 0;

@@ -52,21 +52,6 @@ class GatewayBacklogTest {
     }
 
     @Test
-    void membersThatAreOnlySlowToReadGetCopiesOfTheOldestBatchAlone() {
-        var sent = new AtomicLong();
-        var unread = consortium
-                .network()
-                .hold(envelope -> envelope.carries(ClientMessage.Submit.class) && sent.incrementAndGet() > 0);
-        List<Payment> backlog = bank.submit(transfers(50));
-        consortium.runFor(ofMillis(1800));
-        long copies = sent.get() / MEMBERS - backlog.size();
-        unread.end();
-
-        assertTrue(copies >= 1 && copies <= 4, copies + " copies");
-        consortium.within(ofSeconds(1)).awaitAnswers(backlog);
-    }
-
-    @Test
     void aBacklogThatMovesButIsOverASecondOldRefusesMoreUntilItHasDrained() {
         var slow = consortium.network().delay(envelope -> envelope.carries(ClientMessage.Submit.class), ofMillis(1300));
         var accepted = new ArrayList<Payment>();
