@@ -34,12 +34,52 @@ Four members, two gateways for each bank, and 800 or 1,200 transfers a second, o
 |---|---|---|
 | A transaction paid twice | Twins, below | Fixed |
 | `gateway takeover` failed | It gave a gateway that had just started 5 s to answer a first question | It has 30 s |
-| 91 writes were `pending` 5 s into an outage | With all members down, a spare cannot reach its writer, and cannot tell a new id from one paid half a second ago | The check was narrowed for that case alone. To refuse would break the second rule, so the brief's "refused" is not met there |
+| 91 writes were `pending` 5 s into an outage | With all members down, a spare cannot reach its writer, and cannot tell a new id from one paid half a second ago | The check was narrowed for that case alone. Since 053077be the spare remembers what it has forwarded and refuses the rest, and the check has no exception |
 | Twice, `replayed: false` came after the caller had the outcome | The gateway that signed a batch keeps the one first answer, and the other had meanwhile replayed the outcome | Still one such answer. The manual had promised more than two gateways can know, and the old check now holds only where there is one |
 | 66 takeovers in 40 s over ten banks, with no fault | Seven members and four gateway processes short of CPU: a slow writer looks silent | No answer was wrong. A spare has since learned to wait longer for a late writer, which these runs do not have |
-| **22 to 28 s without service after a blackout**, and a first wait of 12 s | Seed 2, with seven members and 16 processes on the six cores. Members replayed 898 blocks for 11 to 17 s, and then changed views for 8 s. During the first wait the callers stalled for 3.8 s | **Open** |
+| **22 to 28 s without service after a blackout**, and a first wait of 12 s | Seed 2, with seven members and 16 processes on the six cores. Members replayed 898 blocks for 11 to 17 s, and then changed views for 8 s. During the first wait the callers stalled for 3.8 s | Seen again, [below](#a-second-checker) |
 
-After these changes, on d8978ff, seed 1 went through all twelve episodes with four members and broke no promise, over 368,858 transfers and cancels. The load average was 80 to 150, and the longest wait with a quorum 6.3 s. Seed 2 was not run again.
+After these changes, on d8978ff, seed 1 went through all twelve episodes with four members and broke no promise, over 368,858 transfers and cancels. The load average was 80 to 150, and the longest wait with a quorum 6.3 s.
+
+## A second checker
+
+These runs had seven members, two gateways for each of ten banks and 2,000 transfers a second. The last two went through all twelve episodes.
+
+| Commit, seed | Cores, and load average | Transfers and cancels | Wait after the blackout; the broken swap | Broken |
+|---|---|---|---|---|
+| Before d8978ff, 2 (the first six episodes) | 6, shared; 108 to 225 | 198,600 | **28.4 s** | `SERVICE_RESUMES` |
+| 985771e2, 2 | 16, shared; 33 to 108 | 525,969 | **10.2 s**; 9.4 s | `SERVICE_RESUMES`, for three banks |
+| b51be948, 4 | 16 of its own; up to 111, with the test suite on 16 others | 558,259 | 4.5 s; 7.5 s | None |
+
+In the second, members had no snapshot yet, since one is due after 625,000 of work however small the state is. Twelve cold
+nodes each replayed about 4,400 small blocks at once, which took the members whose logs were read 7 to 8.7 s. The one view change took 0.2 s. A profile
+showed no hot spot, and one node alone replayed the run's 17,629 blocks in 2.9 s. So the replay was short of CPU.
+
+Nothing was changed for it, and the seed was not run again. The third run does not show a cure: its blackout came after 9 s, and the second's after 75. A small state could afford more snapshots, which would mend this run and
+leave 15 million accounts as they are. Not tried: a greater weight for a block, which would shorten the replay of a quiet ledger of any size.
+
+### Were the narrowed checks as strict as the rules?
+
+| Check | Finding |
+|---|---|
+| A repeat is marked as replayed only with one gateway | Yes. The rule is at most one new answer, and `NEW_ONCE` has no exception. In the second run, four ids got their new answer from a call sent after a replayed one, each with an attempt that had no outcome. A gateway that called everything a replay would pass, and only `FailoverTest` holds "exactly one" for two gateways |
+| `REFUSED_STAYS_OUT` needs every attempt refused | Yes: that is when a caller may give up. Refusing a paid id is still reported at either gateway. Refusing an open one is not, since the record does not say which gateway answered |
+| The simulator forgets what an earlier life of a gateway forwarded | Yes, for the same reason. Callers who follow the manual are checked without it |
+| `DS02` for an excerpt | **No.** It was allowed in any row, and another wording under a paid id could have any code. Both must now be `AM05`. The second run's record passes the stricter check |
+
+What remains is the system's doing. After `[flawed, A]`, the excerpt `[A]` is `DS02` and not a named duplicate, 99 times in that run. Whoever
+reads that as leave to pay under a new `MsgId`, without having seen the `ACSC`, pays twice. The manual says to resend such a message whole.
+
+### Beside greedy clients and relays
+
+Each drill ran twice on e80445d7, on a virtual machine of 32 cores that ran nothing else. No payment or health check failed.
+
+| Drill | CPU-seconds lost to the machine's host | Result |
+|---|---|---|
+| `greedy-clients` | 1 | Calm p99 10.7 to 18.5 ms, and at most 1.12 times that beside a client |
+| `greedy-clients` | 188 | **Failed**: 11.4 and 40.2 ms for the flood without a token. The next two calm spans had 58.9 and 48.2 ms, which points at the host but does not prove it |
+| `relays` | 16 | 1.11 times calm, which was 16 to 20 ms |
+| `relays` | 822 | 1.11 times calm, which was 19 to 104 ms |
 
 ## A starved tester
 
@@ -58,7 +98,7 @@ Transactions of one message with no UETR and the same identifiers have ids by th
 
 It costs one more wait for each set of twins, since the document's order is kept. On the busy machine one set of 15,000 took 3.5 s, and 500 pairs did not finish within the 10 s of one call.
 
-A rejected first twin leaves a cancel, which holds no content. So `[A]` is `DS02` once `[flawed, A]` has paid A. The first checker called that a broken promise. It now allows exactly this, since the alternative rejects a whole file for its first row.
+A rejected first twin leaves a cancel, which holds no content. So `[A]` is `DS02` once `[flawed, A]` has paid A. The first checker called that a broken promise. It now allows this, since the alternative rejects a whole file for its first row.
 
 ## A date in the future
 

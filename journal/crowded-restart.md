@@ -111,7 +111,7 @@ the quorum needs both seats.
 
 **It was not enough.** The next two blackouts of that run took 13.2 and 13.9 s, where `f49c4eb` had taken 9.4 and 10.6. By then the
 ledger made 40 blocks a second and not 130. Either the machines had become slower, as others did in that hour, or two seats
-on one machine cannot afford a snapshot each every 8 s. We could not tell which. [The fault runs](../docs/chaos.md#results) have the rest.
+on one machine cannot afford a snapshot each every 8 s. We could not tell which. [The fault runs](fault-run.md#the-last-runs-at-full-size) have the rest.
 The ledger now [keeps seats apart](seat-placement.md) where it can. It cannot while a host is down and every other has a seat.
 
 ## The slow disk

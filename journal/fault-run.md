@@ -255,7 +255,7 @@ about 100 s late.
 ## A third time
 
 The drill was repeated once more, unchanged, on 3e534f7. By then an opening gateway asked the members for its last batches, and
-went back to slow members when the only quick one said no. **It failed again.** [The manual](../docs/chaos.md#results) has the
+went back to slow members when the only quick one said no. **It failed again.** [The next section](#the-last-runs-at-full-size) has the
 waits. Nothing was done by hand, and all 51 outages and 28 conditions were dealt. All 54 disks that lost power lost the write made
 just before, and each of the six wiped or rolled-back members logged that it was fenced.
 
@@ -300,6 +300,47 @@ during the one-way partition at 631 s, although its gateway was outside the deaf
 **Found by reading, and not reproduced.** On 3e534f7 an opening gateway stays with one member for as long as it answers. A liar
 that sends one true batch every half second could so hold it up for minutes. No node lies in this drill. Since 508790e
 the members take turns.
+
+## The last runs at full size
+
+**On separate machines**, with [faults from outside](../docs/chaos.md#faults-from-outside) drawn from a seed: 54 nodes and 30 gateway
+processes in four sites 20 ms apart, with 15 million accounts and 60,000 transfers offered each second. Seven 8-core
+virtual machines of uneven speed each ran a member, a standby and four or five gateways, five ran the watchers, and one
+the callers. Waits count from the start command, so they include starting the JVMs.
+
+| Minutes | Last bank's wait after a total power loss, s | After a bare quorum returns, s | The other promises |
+|---|---|---|---|
+| 21 | 9.3, **10.5**, 9.4, **10.6** | 9.97, 6.0 | Kept, over 63,586,073 transfers and cancels |
+| 30 | 8.6, 7.6, **13.2, 13.9, 26.1** | 5.1, **15.7, 13.8** | **Not checked** |
+
+**Both runs missed the 10 s,** on machines where swaps had put two seats. The 26.1 s came with one machine's disk capped at
+18 MiB/s. They drew their faults from seed 1, and predate release 1.0.0. [An earlier
+section](#thirty-minutes-on-separate-machines) has the waits after lesser faults.
+
+**On [eight hosts made of one machine](../docs/chaos.md#hosts-on-one-machine)**, a virtual one with 32 AMD EPYC cores and 126 GB: one run of
+`testkit/drills/hosts` with its defaults, which predates release 1.0.0 too. Six or seven processes share each host's four cores, half of what
+they had above. **The run failed: it missed the 10 s in nine episodes, among them all six total power losses.**
+
+| Fault | Last bank's wait after the start command or the healing, s |
+|---|---|
+| Power loss on all seven hosts | **12.4, 14.0, 15.6, 20.8, 13.6, 15.1** |
+| Power loss on one member's host, for the banks whose gateways are there | 7.9, 7.8, **10.4**, 8.3, 8.4, 9.97, 9.1, 8.3, 9.8 |
+| A bare quorum returns after a kill; after a pause | **10.2**; 2.5, 5.9 |
+| A gateway is killed | 7.5, **12.7**, 8.4 |
+| Partitions, 12 times | 5.2 at most |
+| One or two members are killed, paused, wiped or rolled back, or the watchers lose power, 18 times | 0.4 at most |
+
+- At every total power loss, swaps had left two seats on some host. In five of the six, a quorum had its seats within 8.3 s,
+  and the rest of the wait was for the last gateways to open.
+- The 20.8 s came with two seats each on two hosts, and 2.9% of one site's packets lost. The quorum took 14.2 s.
+- The 12.4 and 13.6 s came with one disk capped at 18 MiB/s.
+- A wiped gateway was healthy after 14, 54 and 117 s, as the ledger grew. One that was rolled back took 9, 11 and 14 s.
+- Callers hold back while their bank has a backlog, so they offered 48,800 transfers a second on average, over 1,886 s.
+- Sampled every 10 s from the second minute on, at least 59 GB of memory stayed available, no gateway held over 1.2 GB and no node over 2.5.
+
+**No other promise that the drill checks was broken**, over 87,205,572 transfers and cancels, 252,920 reads and 23,360
+answers without a quorum. Four nodes exported the same transfers and balances, no process ended by itself, and no log
+showed a secret. [The last section](#a-third-time) has what the logs show of each miss.
 
 ## A hostile bank on real processes
 
