@@ -93,3 +93,14 @@ The old client looks better by that measure, because its new transfers overtook 
 about 10 s more. So the drill now counts until the last slow transfer is done. In the rows of seven members, a similar run
 left under one of the twelve cores idle, so the machine is the likely limit. That was not isolated, and the target of 5 s
 is not shown at that size.
+
+## On separate machines
+
+The core alone in four sites, 60,000/s over HTTP, one run each with no wrong answer. The largest bank's longest wait:
+
+| Build | Its writer killed, and the leader too | Frozen | No fault |
+|---|---|---|---|
+| `1b08590` | 472 ms | 900 ms | Not run |
+| `6364ade0`, whose spare waits longer for a writer that has been late | 420 ms | **1,154 ms** | 222 ms |
+
+The aim was 1 s. The second row had noisier machines, so it does not show what the longer wait costs. Neither freeze was profiled.

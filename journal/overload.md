@@ -112,8 +112,8 @@ Over 140 seeds, the mean time to resume after the faults went from 353 to 400 ms
 without it the test passes. That margin is thin either way, and we did not trace the extra wait. So gateways still send copies in an overload. A sign
 of loss that costs no pause, such as members saying how far they hold the bank's chain, is the next thing to try.
 
-A search of 7,885 fresh seeds, all plots, on the build with both cures (`6364ade0`) failed seven, all in the overload plot. In 172397, 192157, 192347,
-212397, 252357 and 282557 a starved member was not current in 20 s, and in 192607 the light load was not served. Before these cures, 25 of 9,205 failed there.
+A search of 12,319 fresh seeds, all plots, on the build with both cures (`6364ade0`) failed eleven, all in the overload plot. In 172397, 192157, 192347,
+212397, 222837, 252357, 252837 and 282557 a starved member was not current in 20 s, and in 182607, 192607 and 202767 the light load was not served. Before these cures, 24 of 9,205 failed there.
 
 **Two of 210 fresh seeds still fail with both cures.** In 600357 a starved member fetches one state after another and is not current
 in 20 s. In 602727, which passes without the gateway's cure, the ledger had recovered and one gateway had not: it had missed the results
