@@ -33,7 +33,7 @@ final class Assembler {
         }
     }
 
-    private record Push(String member, Executed message, long bytes) {}
+    private record Push(String member, Executed.Push message, long bytes) {}
 
     private record Round(long openedNanos, Tally<Commit> tally, List<Push> pushes) {}
 
@@ -54,8 +54,9 @@ final class Assembler {
         return rounds.containsKey(Position.of(commit));
     }
 
-    void pushed(String sender, Executed message) {
-        Signed<Commit> signed = message.commit();
+    void pushed(String sender, Executed.Push message) {
+        if (!(message.signed().statement() instanceof Commit)) return;
+        Signed<Commit> signed = message.signed().as(Commit.class);
         Commit commit = signed.statement();
         Committee committee = certificates.epochs().committeeOf(commit.epoch());
         if (committee == null || committee.seatOf(sender) != signed.seat() || !isInOffice(commit, committee)) return;
@@ -88,23 +89,23 @@ final class Assembler {
                 && commit.height() >= committee.firstHeight();
     }
 
-    private void count(String sender, Executed message, Committee committee) {
+    private void count(String sender, Executed.Push message, Committee committee) {
         long bytes = PROOF_BYTES;
         for (BatchProof proof : message.batches())
             bytes += PROOF_BYTES + proof.outcomes().size();
         if (heldBytes.getOrDefault(sender, 0L) + bytes > HELD_BYTES) return;
         heldBytes.merge(sender, bytes, Long::sum);
         Round round = rounds.computeIfAbsent(
-                Position.of(message.commit().statement()),
+                Position.of(message.signed().statement().commit()),
                 _ -> new Round(
                         loop.nanoTime(), new Tally<>(certificates.epochs().domain(), committee), new ArrayList<>()));
         round.pushes.add(new Push(sender, message, bytes));
-        var certificate = round.tally.add(message.commit());
+        var certificate = round.tally.add(message.signed().as(Commit.class));
         if (certificate != null) certificates.add(certificate);
     }
 
-    private void release(Certificate<Commit> certificate, Executed message) {
-        if (message.commit().statement().equals(certificate.statement()))
+    private void release(Certificate<Commit> certificate, Executed.Push message) {
+        if (message.signed().statement().commit().equals(certificate.statement()))
             results.accept(certificate, message.batches());
     }
 

@@ -104,9 +104,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     /// Says whether the message answered a question.
     private boolean take(Peer.Node from, ClientMessage message) {
         switch (message) {
-            case ClientMessage.Executed executed -> {
-                askIfLater(from, executed.commit().statement());
-                assembler.pushed(from.name(), executed);
+            case ClientMessage.Executed(var pushes) -> {
+                for (var push : pushes) {
+                    askIfLater(from, push.signed().statement().commit());
+                    assembler.pushed(from.name(), push);
+                }
             }
             case ClientMessage.Certified(var certificate) -> {
                 askIfLater(from, certificate.statement());
@@ -120,7 +122,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
             case ClientMessage.Polled report -> floor.reported(from, report);
             case ClientMessage.Relay relay -> read(from, relay);
             case ClientMessage.Relayed receipt -> spare.receipt(from, receipt);
-            case ClientMessage.Submit _, ClientMessage.Subscribe _, ClientMessage.Query _, ClientMessage.Poll _ -> {}
+            case ClientMessage.Submit _,
+                    ClientMessage.Subscribe _,
+                    ClientMessage.Query _,
+                    ClientMessage.Poll _,
+                    ClientMessage.Present _ -> {}
         }
         return false;
     }

@@ -40,7 +40,8 @@ final class Mail {
     private static long bytesOf(ClientMessage message) {
         return switch (message) {
             case ClientMessage.Executed executed ->
-                executed.batches().stream()
+                executed.pushes().stream()
+                        .flatMap(push -> push.batches().stream())
                         .mapToLong(proof -> PROOF_BYTES + proof.outcomes().size())
                         .sum();
             case ClientMessage.Reply(var _, var handovers, var _, Finding.Balance(var proofs))

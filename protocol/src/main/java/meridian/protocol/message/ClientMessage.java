@@ -9,10 +9,13 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
+import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
 /// All that passes between gateways and nodes. A gateway's bank is the one that its connection authenticated.
@@ -29,7 +32,8 @@ public sealed interface ClientMessage extends Message {
             .with(9, Poll.class, in -> new Poll(in.u64()))
             .with(10, Polled.class, in -> new Polled(in.u64(), in.u64(), in.u64()))
             .with(11, Relay.class, in -> new Relay(in.u64(), new Bytes(in.bytes(Relay.MAX_BYTES))))
-            .with(12, Relayed.class, in -> new Relayed(in.u64(), in.bool()));
+            .with(12, Relayed.class, in -> new Relayed(in.u64(), in.bool()))
+            .with(13, Present.class, in -> new Present(Certificate.readOutcome(in)));
 
     /// A gateway's batch, sent to every member.
     record Submit(Batch batch) implements ClientMessage {
@@ -58,8 +62,36 @@ public sealed interface ClientMessage extends Message {
         }
     }
 
-    /// A member's own COMMIT for a block, with the results of one bank's batches in it.
-    record Executed(Signed<Commit> commit, List<BatchProof> batches) implements ClientMessage {
+    /// A member's own OUTCOMEs and COMMITs for blocks with batches of one bank, oldest first. Several share a frame
+    /// where
+    /// that costs no wait.
+    record Executed(List<Push> pushes) implements ClientMessage {
+        public static final int MAX_PUSHES = 64;
+
+        /// One statement.
+        ///
+        /// @param batches the results of the bank's batches in the block, or none if this member has
+        ///     already sent them to this gateway with an earlier statement of the same result
+        public record Push(Signed<Result> signed, List<BatchProof> batches) implements Writable {
+            public static Push of(Signed<? extends Result> signed, List<BatchProof> batches) {
+                return new Push(signed.as(Result.class), batches);
+            }
+
+            static Push read(Reader in) {
+                return new Push(Signed.readResult(in), in.list(Limits.BLOCK_BATCHES, BatchProof::read));
+            }
+
+            @Override
+            public void write(Writer out) {
+                Signed.writeAny(out, signed);
+                out.list(batches);
+            }
+        }
+
+        public Executed(Signed<? extends Result> signed, List<BatchProof> batches) {
+            this(List.of(Push.of(signed, batches)));
+        }
+
         @Override
         public Lane lane() {
             return Lane.VOTES;
@@ -67,16 +99,34 @@ public sealed interface ClientMessage extends Message {
 
         @Override
         public List<Signed<?>> statements() {
-            return List.of(commit);
+            return pushes.stream().<Signed<?>>map(Push::signed).toList();
         }
 
         static Executed read(Reader in) {
-            return new Executed(Signed.read(in, Commit::read), in.list(Limits.BLOCK_BATCHES, BatchProof::read));
+            return new Executed(in.list(MAX_PUSHES, Push::read));
         }
 
         @Override
         public void write(Writer out) {
-            out.put(commit).list(batches);
+            out.list(pushes);
+        }
+    }
+
+    /// An early certificate that no COMMIT certificate has followed yet. A member takes it for a finalization.
+    record Present(Certificate<Outcome> certificate) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.VOTES;
+        }
+
+        @Override
+        public List<Signed<?>> statements() {
+            return List.copyOf(certificate.signed());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(certificate);
         }
     }
 

@@ -9,7 +9,7 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// One statement signed by a quorum, not yet known to be valid.
+/// One statement signed by as many members as it needs, not yet known to be valid.
 public record Certificate<S extends Statement>(S statement, List<SeatSignature> signatures) implements Writable {
     public record SeatSignature(int seat, Signature signature) implements Writable {
         public static SeatSignature read(Reader in) {
@@ -43,6 +43,10 @@ public record Certificate<S extends Statement>(S statement, List<SeatSignature> 
 
     public static Certificate<Commit> readCommit(Reader in) {
         return read(in, Commit::read);
+    }
+
+    public static Certificate<Outcome> readOutcome(Reader in) {
+        return read(in, Outcome::read);
     }
 
     public static Certificate<Vote> readVote(Reader in) {

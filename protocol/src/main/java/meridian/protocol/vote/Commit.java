@@ -19,7 +19,12 @@ public record Commit(
         Hash stateRoot,
         Hash historyRoot,
         @Nullable Committee nextCommittee)
-        implements Statement {
+        implements Result {
+
+    @Override
+    public Commit commit() {
+        return this;
+    }
 
     public boolean endsEpoch() {
         return nextCommittee != null;
@@ -28,6 +33,11 @@ public record Commit(
     @Override
     public int version() {
         return 1;
+    }
+
+    @Override
+    public int signersNeeded(Committee committee) {
+        return committee.quorum();
     }
 
     @Override

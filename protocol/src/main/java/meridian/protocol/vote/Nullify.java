@@ -1,5 +1,6 @@
 package meridian.protocol.vote;
 
+import meridian.protocol.committee.Committee;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ public record Nullify(
 
     public Nullify(long epoch, long view, Rank lock) {
         this(epoch, view, lock, null);
+    }
+
+    @Override
+    public int signersNeeded(Committee committee) {
+        return committee.quorum();
     }
 
     @Override

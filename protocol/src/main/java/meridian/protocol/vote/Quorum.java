@@ -8,11 +8,13 @@ import meridian.protocol.crypto.SigningDomain;
 final class Quorum {
     private Quorum() {}
 
-    /// At least 2f+1 signatures, each valid, and no seat twice.
+    /// As many signatures as their statements need, each valid, and no seat twice.
     static boolean isSignedBy(List<? extends Signed<?>> signatures, SigningDomain domain, Committee committee) {
         long seats = signatures.stream().mapToInt(Signed::seat).distinct().count();
         return seats == signatures.size()
                 && seats >= committee.quorum()
-                && signatures.stream().allMatch(signed -> signed.isValid(domain, committee));
+                && signatures.stream()
+                        .allMatch(signed -> seats >= signed.statement().signersNeeded(committee)
+                                && signed.isValid(domain, committee));
     }
 }

@@ -4,6 +4,7 @@ import java.util.function.Function;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -29,6 +30,19 @@ public record Signed<S extends Statement>(S statement, int seat, Signature signa
     /// The inverse of [#writeAny].
     public static Signed<?> readAny(Reader in) {
         return read(in, Statement.VARIANTS::read);
+    }
+
+    /// Reads what [#writeAny] wrote of a COMMIT or an OUTCOME.
+    public static Signed<Result> readResult(Reader in) {
+        return read(in, from -> {
+            if (Statement.VARIANTS.read(from) instanceof Result result) return result;
+            throw new MalformedException("the statement is not a result");
+        });
+    }
+
+    /// The same signature, as one on a statement of the type that the caller has found it to have.
+    public <T extends Statement> Signed<T> as(Class<T> type) {
+        return new Signed<>(type.cast(statement), seat, signature);
     }
 
     /// Writes a statement whose kind the reader does not know beforehand.

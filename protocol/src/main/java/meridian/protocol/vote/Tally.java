@@ -29,12 +29,13 @@ public final class Tally<S extends Statement> {
     public @Nullable Certificate<S> addTrusted(Signed<S> signed) {
         if (!wants(signed)) return null;
         counted.add(signed);
-        if (counted.size() < committee.quorum()) return null;
+        int needed = signed.statement().signersNeeded(committee);
+        if (counted.size() < needed) return null;
         var matching = counted.stream()
                 .filter(other -> other.statement().equals(signed.statement()))
                 .map(other -> new Certificate.SeatSignature(other.seat(), other.signature()))
                 .toList();
-        if (matching.size() >= committee.quorum()) certificate = new Certificate<>(signed.statement(), matching);
+        if (matching.size() >= needed) certificate = new Certificate<>(signed.statement(), matching);
         return certificate;
     }
 

@@ -1,5 +1,6 @@
 package meridian.protocol.vote;
 
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
@@ -42,6 +43,11 @@ public record Vote(
 
     public Rank rank() {
         return new Rank(view, height);
+    }
+
+    @Override
+    public int signersNeeded(Committee committee) {
+        return committee.quorum();
     }
 
     @Override

@@ -12,6 +12,7 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
@@ -83,7 +84,7 @@ final class Dossier {
             case Nullify nullify -> lowestLockByView.merge(nullify.view(), stray, Dossier::lowerLock);
             case Vote vote
             when vote.kind() == Vote.Kind.FINALIZE -> highestFinalizeByView.merge(vote.view(), stray, Dossier::higher);
-            case Vote _ -> {}
+            case Vote _, Outcome _ -> {}
             case Commit commit -> {
                 highestCommit = highestCommit == null ? stray : higher(highestCommit, stray);
                 if (commit.endsEpoch() && (lowestEnding == null || commit.height() < heightOf(lowestEnding))) {
@@ -121,6 +122,7 @@ final class Dossier {
                 Map.Entry<Long, Signed<?>> highest = highestFinalizeByView.floorEntry(nullify.view());
                 yield highest == null ? null : pair(highest.getValue(), signed);
             }
+            case Outcome _ -> null;
             case Commit _ -> {
                 Misbehaviour pastTheEnd = pair(lowestEnding, signed);
                 yield pastTheEnd != null ? pastTheEnd : pair(highestCommit, signed);
@@ -179,7 +181,7 @@ final class Dossier {
         return switch (statement) {
             case Vote vote -> new Position(vote.kind(), vote.view(), vote.height());
             case Commit commit -> new Position(null, 0, commit.height());
-            case Nullify nullify -> nullify;
+            case Nullify _, Outcome _ -> statement;
         };
     }
 

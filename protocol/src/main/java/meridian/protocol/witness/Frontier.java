@@ -3,6 +3,7 @@ package meridian.protocol.witness;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
@@ -41,7 +42,7 @@ final class Frontier {
         return switch (statement) {
             case Vote vote ->
                 Math.abs(vote.view() - view) <= nearViews && Math.abs(vote.height() - height) <= NEAR_HEIGHTS;
-            case Commit commit -> Math.abs(commit.height() - height) <= NEAR_HEIGHTS;
+            case Result result -> Math.abs(result.height() - height) <= NEAR_HEIGHTS;
             case Nullify nullify -> Math.abs(nullify.view() - view) <= nearViews;
         };
     }

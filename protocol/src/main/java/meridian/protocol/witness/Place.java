@@ -1,7 +1,7 @@
 package meridian.protocol.witness;
 
-import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 
@@ -12,7 +12,7 @@ record Place(long epoch, long height) {
     static Place of(Statement statement) {
         long height = switch (statement) {
             case Vote vote -> vote.height();
-            case Commit commit -> commit.height();
+            case Result result -> result.height();
             case Nullify nullify -> ~nullify.view();
         };
         return new Place(statement.epoch(), height);

@@ -48,6 +48,21 @@ class QuorumTest {
     }
 
     @Test
+    void aVotedOutcomeNeedsSixSignersAndALockedOneFive() {
+        var result = new Commit(1, 5, 0, VOTE.block(), Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
+        var locked = new Outcome(Outcome.Grade.LOCKED, 1, Hash.ZERO, result);
+        var voted = new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, result);
+        assertTrue(certificate(locked, 0, 1, 2, 3, 4).isValid(DOMAIN, COMMITTEE));
+        assertFalse(certificate(voted, 0, 1, 2, 3, 4).isValid(DOMAIN, COMMITTEE));
+        assertTrue(certificate(voted, 0, 1, 2, 3, 4, 5).isValid(DOMAIN, COMMITTEE));
+
+        var tally = new Tally<Outcome>(DOMAIN, COMMITTEE);
+        for (int seat = 0; seat < 5; seat++) assertNull(tally.add(signed(voted, seat)));
+        assertNull(tally.add(signed(locked, 5)));
+        assertEquals(certificate(voted, 0, 1, 2, 3, 4, 6), tally.add(signed(voted, 6)));
+    }
+
+    @Test
     void aForgeryOrARepeatNeverTakesARealVotesPlace() {
         var tally = new Tally<Vote>(DOMAIN, COMMITTEE);
         for (int seat = 0; seat < 4; seat++) {
@@ -76,7 +91,7 @@ class QuorumTest {
         return new Signed<>(statement, seat, DOMAIN.sign(SIGNERS.get(seat), statement));
     }
 
-    private static Certificate<Vote> certificate(Vote vote, int... seats) {
+    private static <S extends Statement> Certificate<S> certificate(S vote, int... seats) {
         return new Certificate<>(
                 vote,
                 IntStream.of(seats)

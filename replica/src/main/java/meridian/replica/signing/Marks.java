@@ -6,6 +6,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
@@ -116,6 +117,7 @@ record Marks(
                 commit.epoch() != epoch
                         ? commit.epoch() > epoch
                         : decided == null || commit.height() > decided.height();
+            case Outcome outcome -> lack(outcome.asVote());
             case Nullify nullify -> isLater(nullify.epoch(), nullify.view(), !inView.nullified);
             case Vote vote when mayBeProposedAhead(vote) -> false;
             case Vote vote -> isLater(vote.epoch(), vote.view(), isLaterInView(vote));

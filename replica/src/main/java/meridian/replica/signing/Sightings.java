@@ -10,6 +10,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
@@ -48,6 +49,7 @@ public final class Sightings {
     private static int slot(Statement statement) {
         return switch (statement) {
             case Vote vote -> vote.kind().ordinal();
+            case Outcome outcome -> slot(outcome.asVote());
             case Nullify _ -> NULLIFY_SLOT;
             case Commit _ -> COMMIT_SLOT;
         };
@@ -56,6 +58,7 @@ public final class Sightings {
     private static Rank rank(Statement statement) {
         return switch (statement) {
             case Vote vote -> vote.rank();
+            case Outcome outcome -> outcome.rank();
             case Nullify nullify -> new Rank(nullify.view(), 0);
             case Commit commit -> new Rank(0, commit.height());
         };

@@ -15,6 +15,7 @@ import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
@@ -80,7 +81,7 @@ public final class Forker implements Adversary {
     private boolean isForked(Signed<?> signed) {
         return switch (signed.statement()) {
             case Vote vote -> vote.height() >= height;
-            case Commit commit -> commit.height() >= height;
+            case Result result -> result.height() >= height;
             case Nullify _ -> true;
         };
     }

@@ -3,6 +3,7 @@ package meridian.testkit.adversary;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.Message;
+import meridian.protocol.vote.Commit;
 
 /// Signs a single false COMMIT, and shows it only to one bank's gateway.
 public final class GatewayWhisperer implements Adversary {
@@ -16,9 +17,12 @@ public final class GatewayWhisperer implements Adversary {
     @Override
     public void outgoing(Peer to, Message message, Hands hands) {
         boolean isTarget = to instanceof Peer.Gateway gateway && gateway.bank() == bank;
-        if (!done && isTarget && message instanceof Executed(var commit, var batches)) {
+        if (!done
+                && isTarget
+                && message instanceof Executed executed
+                && executed.statements().stream().anyMatch(signed -> signed.statement() instanceof Commit)) {
             done = true;
-            hands.send(to, new Executed(Lies.withAnotherState(commit, hands), batches));
+            hands.send(to, Lies.withAnotherState(executed, _ -> true, hands));
         } else {
             hands.send(to, message);
         }

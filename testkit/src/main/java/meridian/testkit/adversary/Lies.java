@@ -1,7 +1,9 @@
 package meridian.testkit.adversary;
 
+import java.util.function.Predicate;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
@@ -41,5 +43,14 @@ final class Lies {
         byte[] copy = bytes.array().clone();
         if (copy.length > 0) copy[copy.length - 1] ^= 1;
         return new Bytes(copy);
+    }
+
+    /// The message with each chosen COMMIT falsified.
+    static Executed withAnotherState(Executed executed, Predicate<Commit> isChosen, Hands hands) {
+        return new Executed(executed.pushes().stream()
+                .map(push -> push.signed().statement() instanceof Commit commit && isChosen.test(commit)
+                        ? Executed.Push.of(withAnotherState(push.signed().as(Commit.class), hands), push.batches())
+                        : push)
+                .toList());
     }
 }

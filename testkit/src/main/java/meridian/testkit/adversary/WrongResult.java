@@ -46,9 +46,10 @@ public final class WrongResult implements Adversary {
                 hands.send(to, new Committed(Lies.withAnotherState(own, hands)));
                 if (isAccomplice(to)) hands.send(to, message);
             }
-            case Executed(var own, var batches)
-            when own.statement().height() == height ->
-                hands.send(to, new Executed(Lies.withAnotherState(own, hands), batches));
+            case Executed executed
+            when executed.statements().stream()
+                    .anyMatch(signed -> signed.statement() instanceof Commit own && own.height() == height) ->
+                hands.send(to, Lies.withAnotherState(executed, own -> own.height() == height, hands));
             case Blocks blocks
             when blocks.anchor().certificate().statement().height() >= height ->
                 falseCertificate(hands).flatMap(lie -> endingWith(lie, blocks)).ifPresent(cut -> hands.send(to, cut));

@@ -14,6 +14,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
@@ -96,6 +97,7 @@ final class Epoch {
     void requireAllowed(Signed<?> signed) {
         String broken = switch (signed.statement()) {
             case Vote vote -> brokenBy(vote, signed.seat());
+            case Outcome _ -> "";
             case Nullify nullify -> brokenBy(nullify);
             case Commit commit -> commit.block().equals(finalized.get(commit.height())) ? "" : "the block is not final";
         };

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class Offences {
     void add(Statement statement) {
         switch (statement) {
             case Vote vote -> add(vote);
+            case Outcome outcome -> add(outcome.asVote());
             case Nullify nullify -> add(nullify);
             case Commit commit -> add(commit);
         }

@@ -267,13 +267,15 @@ class GatewayWritesTest {
     }
 
     private static Message claimApplied(Message message) {
-        if (!(message instanceof ClientMessage.Executed(var commit, var batches))) return message;
+        if (!(message instanceof ClientMessage.Executed(var pushes))) return message;
         var applied = new Outcomes(new Bytes(new byte[] {Outcome.APPLIED.code()}));
-        return new ClientMessage.Executed(
-                commit,
-                batches.stream()
-                        .map(batch -> new BatchProof(batch.proof(), applied))
-                        .toList());
+        return new ClientMessage.Executed(pushes.stream()
+                .map(push -> new ClientMessage.Executed.Push(
+                        push.signed(),
+                        push.batches().stream()
+                                .map(batch -> new BatchProof(batch.proof(), applied))
+                                .toList()))
+                .toList());
     }
 
     private Transfer transfer(UUID id, long amount) {

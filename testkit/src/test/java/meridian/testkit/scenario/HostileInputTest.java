@@ -219,7 +219,11 @@ class HostileInputTest {
         return switch (real) {
             case Reply now
             when earlier instanceof Reply then -> new Reply(now.id(), then.handovers(), then.anchor(), then.finding());
-            case Executed now when earlier instanceof Executed then -> new Executed(now.commit(), then.batches());
+            case Executed now
+            when earlier instanceof Executed then ->
+                new Executed(
+                        now.pushes().getFirst().signed(),
+                        then.pushes().getFirst().batches());
             case Chunk now when earlier instanceof Chunk then -> new Chunk(now.height(), now.index(), then.content());
             default -> real;
         };
