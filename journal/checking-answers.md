@@ -98,7 +98,17 @@ Transactions of one message with no UETR and the same identifiers have ids by th
 
 It costs one more wait for each set of twins, since the document's order is kept. On the busy machine one set of 15,000 took 3.5 s, and 500 pairs did not finish within the 10 s of one call.
 
-A rejected first twin leaves a cancel, which holds no content. So `[A]` is `DS02` once `[flawed, A]` has paid A. The first checker called that a broken promise. It now allows this, since the alternative rejects a whole file for its first row.
+That left three holes, all where the first id held no seal. After `[flawed, A]` had paid A, `[A]` got `DS02` and no word of a duplicate. A bank that paid only later twins had no first id at all, so a reordered file paid them again. And an unsealed transfer of 1.0.0 passed for proof of ownership. We had been adding a rule for each: look further down the list, resend "leading" twins, let the checker excuse `DS02`.
+
+The missing principle was that **every id that a pacs.008 uses up holds its content.** So a cancel may now have a reference, and a rejection carries the seal. The first id alone decides, at every paying bank, and a corrected transaction is a named duplicate whether or not it is a twin. The checker's excuse is gone.
+
+| Also considered | Why not |
+|---|---|
+| A transfer that is sure to be declined, in place of the cancel | No new format, but a lookup would say `deadline_passed` of a transaction with no deadline |
+| Cancel every earlier twin's id at each bank | A million twins of 30 banks would need 15 million cancels |
+| Refuse twins of several banks | 1.0.0 paid them |
+
+It costs 33 bytes for each rejection, and a read from an archive when a transfer meets a cancelled id. One case has no cure. Where 1.0.0's `submit` paid a later twin and left the first id unused, it stored nothing that joins the two, so an altered message can put that transaction under the first id. The same message is never paid again.
 
 ## A date in the future
 

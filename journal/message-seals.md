@@ -66,7 +66,7 @@ The last row was a mistake: to see whether an earlier run had paid a row, the ga
 
 - For an id that 1.0.0 paid, February's order still cannot be told from January's. The answer says so.
 - Transactions with no UETR and all four identifiers alike are numbered by their order, as the release numbered them. [Checking the answers](checking-answers.md#twins) has what that cost, and the cure.
-- A cancel has no reference, so a rejected id does not remember why. A corrected resend gets `DS02`.
+- A rejected id remembers what was rejected, but not why. If the cause has gone, a resend gets `DS02`.
 
 ## Files
 

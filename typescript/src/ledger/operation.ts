@@ -15,7 +15,7 @@ type Payment = { from: string; to: string; amount: string };
 /** An operation, with the names and spellings of the HTTP API. */
 export type Operation = { id: string } & (
   | ({ kind: "transfer"; deadline_ms?: bigint; linked?: true; reference?: string } & Payment)
-  | { kind: "cancel" }
+  | { kind: "cancel"; reference?: string }
   | { kind: "open" | "freeze" | "unfreeze" | "close"; account: string }
   | ({ kind: "hold"; expires_ms: bigint; reference?: string } & Payment)
   | ({ kind: "post_hold" | "void_hold"; hold: string; reference?: string } & Payment)
@@ -51,7 +51,7 @@ export function readOperation(r: Reader, bank: number, spelling: Spelling): Oper
       return { ...payment, ...deadline, ...(head & LINKED ? { linked: true } : {}), ...anyReference() };
     }
     case "cancel":
-      return { kind, id };
+      return { kind, id, ...anyReference() };
     case "open":
     case "freeze":
     case "unfreeze":

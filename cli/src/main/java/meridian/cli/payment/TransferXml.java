@@ -9,11 +9,9 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -49,13 +47,13 @@ final class TransferXml implements PaymentFile {
     private static final int SNIFFED_BYTES = 512;
     private static final int TYPICAL_INSTRUCTION_BYTES = 192;
 
-    private record Twins(int bank, UUID first) {}
-
     private final List<Unhandled> unhandled;
     private final List<Payment> payments;
     private final Spellings spellings;
     private final AtomicReferenceArray<@Nullable String> salts;
-    private final Map<Twins, List<Integer>> leadingTwins = new HashMap<>();
+    /// For each row, that of its first twin, or else its own.
+    private final int[] firstTwins;
+
     private volatile boolean keepsSalts;
 
     private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings) {
@@ -63,33 +61,29 @@ final class TransferXml implements PaymentFile {
         this.payments = payments;
         this.spellings = spellings;
         salts = new AtomicReferenceArray<>(payments.size());
+        firstTwins = new int[payments.size()];
+        var latest = new HashMap<UUID, Integer>();
         for (int row = 0; row < payments.size(); row++) {
-            Twins twins = twinsOf(row);
-            if (twins == null) continue;
-            List<Integer> leading = leadingTwins.computeIfAbsent(twins, _ -> new ArrayList<>());
-            if (leading.isEmpty() || whyInvalid(leading.getLast()) != null) leading.add(row);
+            Instruction read = payments.get(row).instruction();
+            if (read.id().equals(read.firstTwin())) latest.put(read.id(), row);
+            firstTwins[row] = latest.getOrDefault(read.firstTwin(), row);
         }
     }
 
-    private @Nullable Twins twinsOf(int row) {
-        UUID first = payments.get(row).instruction().firstTwin();
-        return first == null ? null : new Twins(payments.get(row).payerBank(), first);
-    }
-
-    /// A gateway pays a twin only behind those that show whose ids they are: all up to the first that can be paid. So
-    /// these go again with every request.
-    private int[] withLeadingTwins(int[] rows) {
-        if (leadingTwins.isEmpty()) return rows;
-        IntStream leading = Arrays.stream(rows)
-                .filter(row -> whyInvalid(row) == null)
-                .mapToObj(this::twinsOf)
-                .distinct()
-                .flatMap(twins -> leadingTwins.getOrDefault(twins, List.of()).stream())
-                .mapToInt(Integer::intValue);
-        return IntStream.concat(leading, Arrays.stream(rows))
+    /// A gateway pays a twin only behind the first, which shows whose ids they are. So that goes with every request,
+    /// to every bank.
+    private int[] withFirstTwins(int[] rows) {
+        return Arrays.stream(rows)
+                .flatMap(row -> IntStream.of(firstTwins[row], row))
                 .sorted()
                 .distinct()
                 .toArray();
+    }
+
+    private Instruction instructionFor(int bank, int row) {
+        Payment payment = payments.get(row);
+        Instruction read = payment.instruction();
+        return payment.payerBank() == bank ? read : read.atAnotherBank(payment.payerBank() >= 0);
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
@@ -174,28 +168,31 @@ final class TransferXml implements PaymentFile {
 
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
-        int[] sent = withLeadingTwins(rows);
-        List<Answer> answers = post(gateway, sent, turn, wait);
+        int[] sent = withFirstTwins(rows);
+        List<Answer> answers = post(gateway, payments.get(rows[0]).payerBank(), sent, turn, wait);
         return Arrays.stream(rows)
                 .mapToObj(row -> answers.get(Arrays.binarySearch(sent, row)))
                 .toList();
     }
 
-    private List<Answer> post(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
+    private List<Answer> post(BankGateway gateway, int bank, int[] rows, Turn turn, Duration wait)
+            throws InterruptedException {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
             for (int row : rows) {
-                InstructionJson.write(json, payments.get(row).instruction(), spellings::format, spellings.decimals());
+                InstructionJson.write(json, instructionFor(bank, row), spellings::format, spellings.decimals());
             }
             json.writeEndArray();
         }
         var body = new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
         return gateway.send(body, turn, wait, outcomes -> {
             var next = Arrays.stream(rows).iterator();
-            if (keepsSalts)
-                InstructionJson.readSalts(
-                        outcomes, salt -> salts.updateAndGet(next.nextInt(), known -> salt.isEmpty() ? known : salt));
+            if (!keepsSalts) return;
+            InstructionJson.readSalts(outcomes, salt -> {
+                int row = next.nextInt();
+                if (!salt.isEmpty() && payments.get(row).payerBank() == bank) salts.set(row, salt);
+            });
         });
     }
 

@@ -105,8 +105,7 @@ final class Admission {
         }
     }
 
-    /// Deals with the operation under the cursor if its id is known. A cancel agrees with any fields, in either
-    /// order.
+    /// Deals with the operation under the cursor if its id is known. See [#agreesWithAnother] for cancels.
     private boolean replay() {
         OpenIds open = outbox.ids();
         long handle = open.find(cursor.idHigh(), cursor.idLow());
@@ -114,7 +113,7 @@ final class Admission {
             Parcel parcel = open.parcel(handle);
             int slot = open.slot(handle);
             Link link = parcel.result();
-            if (!isCancel() && !parcel.holds(slot, packed, cursor) && !parcel.isCancel(slot)) {
+            if (!parcel.holds(slot, packed, cursor) && !agreesWithAnother(parcel.isCancel(slot))) {
                 submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
             } else if (link == null) {
                 parcel.await(slot, submission, position);
@@ -128,7 +127,7 @@ final class Admission {
         }
         var entry = store.find(cursor.idHigh(), cursor.idLow(), packed, cursor.start(), cursor.end());
         if (entry == null) return false;
-        if (isCancel() || entry.sameFields() || entry.outcome() == Outcome.CANCELLED) {
+        if (entry.sameFields() || agreesWithAnother(entry.outcome() == Outcome.CANCELLED)) {
             tell(entry.outcome(), entry.height(), entry.index());
         } else {
             submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
@@ -140,7 +139,9 @@ final class Admission {
         submission.certify(position, outcome, height, index, !untold.take(height, index));
     }
 
-    private boolean isCancel() {
-        return cursor.kind() == Kind.CANCEL;
+    /// A plain cancel gets the outcome of whatever holds its id, and any other kind gets that of a cancel. But a cancel
+    /// with a reference rejects one thing in particular, so its caller must learn that the id is another's.
+    private boolean agreesWithAnother(boolean isCancelled) {
+        return cursor.kind() == Kind.CANCEL ? cursor.referenceBytes() == 0 : isCancelled;
     }
 }

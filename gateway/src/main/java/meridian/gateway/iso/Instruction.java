@@ -1,8 +1,11 @@
 package meridian.gateway.iso;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
 /// All that a [Settler] needs of a transaction. Without an obstacle it has both accounts and an amount.
@@ -20,6 +23,19 @@ public record Instruction(
         long deadlineMs,
         @Nullable Obstacle obstacle,
         @Nullable UUID firstTwin) {
+    /// What settles it: a transfer, or with an obstacle a cancel.
+    public Operation operation(Seal seal) {
+        if (obstacle != null) return new Operation.Cancel(id, seal.reference());
+        return new Operation.Transfer(
+                id, requireNonNull(from), requireNonNull(to), amount, deadlineMs, seal.reference(), false);
+    }
+
+    /// What a bank that does not pay this first twin sends in its place, to learn whose ids the later ones are.
+    public Instruction atAnotherBank(boolean isPayerKnown) {
+        Obstacle found = isPayerKnown ? Obstacle.PAID_BY_ANOTHER_BANK : Obstacle.UNKNOWN_PAYER_BANK;
+        return new Instruction(id, content, null, null, amount, deadlineMs, found, firstTwin);
+    }
+
     Instruction with(Obstacle found) {
         return new Instruction(id, content, from, to, amount, deadlineMs, found, firstTwin);
     }

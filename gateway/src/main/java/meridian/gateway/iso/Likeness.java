@@ -8,6 +8,7 @@ import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether the operation that the ledger holds under a transaction's id is that very transaction.
@@ -19,16 +20,29 @@ final class Likeness {
 
     private Likeness() {}
 
-    /// @param outcome of `stored`, which was applied or declined
+    /// @param outcome of `stored`
     static Settlement judge(Instruction sent, Operation stored, Answer outcome, SaltKeys keys) {
-        if (!(stored instanceof Operation.Transfer transfer) || transfer.amount() != sent.amount()) return DUPLICATE;
-        if (transfer.reference().isEmpty()) return judgeUnsealed(sent, transfer, outcome);
-        OptionalInt keyId = Seal.keyIdOf(transfer.reference());
+        return switch (stored) {
+            case Operation.Transfer transfer
+            when transfer.amount() == sent.amount() ->
+                transfer.reference().isEmpty()
+                        ? judgeUnsealed(sent, transfer, outcome)
+                        : judgeSealed(sent, transfer.reference(), outcome, keys);
+            case Operation.Cancel cancel ->
+                cancel.reference().isEmpty()
+                        ? new Settlement(replayed(outcome, outcome.reason()), "")
+                        : judgeSealed(sent, cancel.reference(), outcome, keys);
+            default -> DUPLICATE;
+        };
+    }
+
+    private static Settlement judgeSealed(Instruction sent, Reference stored, Answer outcome, SaltKeys keys) {
+        OptionalInt keyId = Seal.keyIdOf(stored);
         if (keyId.isEmpty()) return DUPLICATE;
         Seal seal = keys.sealWith(keyId.getAsInt(), sent.content());
         if (seal == null) return Settlement.uncertified(Status.PENDING, SALT_KEY_MISSING);
         // The accounts may differ, as the directory may have changed since.
-        if (!seal.reference().equals(transfer.reference())) return DUPLICATE;
+        if (!seal.reference().equals(stored)) return DUPLICATE;
         return new Settlement(replayed(outcome, outcome.reason()), seal.salt());
     }
 

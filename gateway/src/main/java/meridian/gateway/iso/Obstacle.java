@@ -14,7 +14,10 @@ public enum Obstacle {
     UNCLEAR_SETTLEMENT_TIME("DT01", true),
     /// It is one of several [Twins], and their ids belong to another message.
     ID_REUSED("AM05", true),
-    /// It is never rejected for this, so it has no code.
+    /// It is the first of several [Twins], and another bank pays it.
+    PAID_BY_ANOTHER_BANK("NARR", true),
+    /// It is one of several [Twins], and the first has left its id unused, for any message to take.
+    FIRST_TWIN_INVALID("", false),
     NOT_YET_DUE("", false),
     CONTROL_SUM_MISMATCH("AM10", false),
     UNKNOWN_PAYER_BANK("DNOR", false),
@@ -30,9 +33,14 @@ public enum Obstacle {
         this.permanent = permanent;
     }
 
-    /// The ISO 20022 status reason.
+    /// The ISO 20022 status reason, if it [#canReject].
     String code() {
         return code;
+    }
+
+    /// Otherwise the transaction only has to wait.
+    boolean canReject() {
+        return !code.isEmpty();
     }
 
     /// Whether it follows from the transaction's own fields. Otherwise another directory, header or hour would let

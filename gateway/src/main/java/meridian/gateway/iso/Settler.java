@@ -17,14 +17,14 @@ import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
-import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationsBuilder;
 import org.jspecify.annotations.Nullable;
 
 /// Settles transactions so that every final answer is certified, and is about the transaction that was sent.
 ///
-/// A transfer carries its transaction's [Seal], so the gateway's index of ids replays a true resend by itself. A
-/// rejection is a certified cancel. Where the id turns out to be taken, the operation that took it is fetched from the
+/// A rejection is a certified cancel. It carries its transaction's [Seal], as a transfer does, so the gateway's index
+/// of ids replays a true resend by itself. Where the id turns out to be taken, the operation that took it is fetched
+/// from the
 /// ledger and shown to [Likeness], since the same transaction may have become another transfer at another time.
 ///
 /// @param nanoTime the clock that timeouts run by
@@ -47,7 +47,7 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
         PERMANENT;
 
         private boolean covers(Obstacle obstacle) {
-            return obstacle.isPermanent() || (this == ALL && obstacle != Obstacle.NOT_YET_DUE);
+            return obstacle.isPermanent() || (this == ALL && obstacle.canReject());
         }
     }
 
@@ -86,20 +86,10 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             var operations = new OperationsBuilder(gateway.bank(), 2 * instructions.size());
             for (int i = 0; i < instructions.size(); i++) {
                 Instruction next = instructions.get(i);
-                if (next.obstacle() == null) {
-                    Seal seal = settler.keys.seal(next.content());
-                    salts[i] = seal.salt();
-                    operations.add(new Operation.Transfer(
-                            next.id(),
-                            requireNonNull(next.from()),
-                            requireNonNull(next.to()),
-                            next.amount(),
-                            next.deadlineMs(),
-                            seal.reference(),
-                            false));
-                } else if (isSubmitted(next)) {
-                    operations.add(new Operation.Cancel(next.id()));
-                }
+                if (!isSubmitted(next)) continue;
+                Seal seal = settler.keys.seal(next.content());
+                salts[i] = seal.salt();
+                operations.add(next.operation(seal));
             }
             return operations.packed();
         }
@@ -108,11 +98,8 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             var inDoubt = new ArrayList<Integer>();
             for (int i = 0, position = 0; i < instructions.size(); i++) {
                 Answer answer = isSubmitted(instructions.get(i)) ? answers.get(position++) : null;
-                boolean isTransfer = instructions.get(i).obstacle() == null;
-                if (answer == null || answer.status() == Status.CONFLICT) inDoubt.add(i);
-                else if (!isExecuted(answer)) settlements[i] = new Settlement(answer, "");
-                else if (isTransfer) settlements[i] = new Settlement(answer, salts[i]);
-                else inDoubt.add(i);
+                if (answer == null || isAnothers(instructions.get(i), answer)) inDoubt.add(i);
+                else settlements[i] = new Settlement(answer, answer.status().isCertified() ? salts[i] : "");
             }
             return resolve(inDoubt, 0).thenApply(_ -> Arrays.asList(settlements));
         }
@@ -143,15 +130,13 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             return gateway.lookup(instruction.id(), ANY_HEIGHT, timeLeft()).thenCompose(found -> {
                 Answer owner = found.answer();
                 if (owner == null) return completedFuture(unused(instruction));
-                if (isExecuted(owner)) {
+                if (owner.status().isCertified()) {
                     return gateway.receiptAt(owner.height(), owner.index(), timeLeft())
                             .thenApplyAsync(
                                     receipt -> Likeness.judge(instruction, receipt.operation(), owner, settler.keys),
                                     settler.executor);
                 }
-                if (owner.status().isCertified() || owner.reason().equals(Reasons.NOT_THE_WRITER)) {
-                    return completedFuture(new Settlement(owner, ""));
-                }
+                if (owner.reason().equals(Reasons.NOT_THE_WRITER)) return completedFuture(new Settlement(owner, ""));
                 if (timeLeft().isZero()) return completedFuture(pending(Reasons.TIMEOUT));
                 return gateway.certifiedHeight(found.asOf() + 1, timeLeft())
                         .thenCompose(_ -> consultLedger(instruction));
@@ -173,8 +158,10 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             return Duration.ofNanos(Math.max(0, deadlineNanos - settler.nanoTime.getAsLong()));
         }
 
-        private static boolean isExecuted(Answer answer) {
-            return answer.status() == Status.APPLIED || answer.status() == Status.DECLINED;
+        /// Whether the id is held by another operation than the one that was sent.
+        private static boolean isAnothers(Instruction sent, Answer answer) {
+            return answer.status() == Status.CONFLICT
+                    || (answer.status() == Status.CANCELLED && sent.obstacle() == null);
         }
 
         private static Settlement unavailable(Throwable failure) {

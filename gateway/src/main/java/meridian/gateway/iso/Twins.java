@@ -19,11 +19,10 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Twins are transactions of one message that have no UETR and the same identifiers, so their ids follow their order.
 /// Another message could move one of them to an unused id, and have it paid again. But the content of each covers all
-/// of them, so the first that is on the ledger shows whether the ids are this message's.
+/// of them, so the seal under the first id says whose they are. Only that message's twins are paid.
 final class Twins {
     private static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
     private static final Settlement NOT_SENT = Settlement.uncertified(Status.PENDING, "not_sent");
-    private static final Settlement HELD_BACK = Settlement.uncertified(Status.INVALID, "earlier_twin_invalid");
 
     interface Round {
         CompletableFuture<List<Settlement>> settle(List<Instruction> instructions, @Nullable Turn turn);
@@ -31,8 +30,9 @@ final class Twins {
 
     private enum Owner {
         THIS_MESSAGE,
+        /// Or the first id holds no seal, so that nothing shows whose they are.
         ANOTHER_MESSAGE,
-        /// An earlier twin has left its id unused, for any message to take.
+        /// The first twin has left its id unused, for any message to take.
         UNDECIDED
     }
 
@@ -52,32 +52,34 @@ final class Twins {
         int first = settlements.size();
         int end = endOfRound(first);
         List<Instruction> some = instructions.subList(first, end);
-        List<Instruction> sent = some.stream()
-                .filter(next -> ownerOf(next) != Owner.UNDECIDED)
-                .map(next -> ownerOf(next) == Owner.ANOTHER_MESSAGE ? next.with(Obstacle.ID_REUSED) : next)
-                .toList();
-        return round.settle(sent, turnOf(first, end)).thenCompose(answers -> {
-            var answer = answers.iterator();
-            for (Instruction next : some) {
-                settlements.add(ownerOf(next) == Owner.UNDECIDED ? HELD_BACK : named(next, answer.next()));
-            }
-            for (int i = first; i < end; i++) learn(instructions.get(i), settlements.get(i));
-            // The rest must not overtake what is open.
-            if (answers.stream().anyMatch(each -> each.answer().status().isOpen())) {
-                settlements.addAll(Collections.nCopies(instructions.size() - end, NOT_SENT));
-            }
-            return settlements.size() == instructions.size() ? completedFuture(settlements) : settle();
-        });
+        return round.settle(some.stream().map(this::guarded).toList(), turnOf(first, end))
+                .thenCompose(answers -> {
+                    for (int i = 0; i < some.size(); i++) settlements.add(named(some.get(i), answers.get(i)));
+                    for (int i = 0; i < some.size(); i++) learn(some.get(i), answers.get(i));
+                    // The rest must not overtake what is open.
+                    if (answers.stream().anyMatch(each -> each.answer().status().isOpen())) {
+                        settlements.addAll(Collections.nCopies(instructions.size() - end, NOT_SENT));
+                    }
+                    return settlements.size() == instructions.size() ? completedFuture(settlements) : settle();
+                });
     }
 
     private int endOfRound(int first) {
         var inDoubt = new HashSet<UUID>();
         for (int i = first; i < instructions.size(); i++) {
             Instruction next = instructions.get(i);
-            if (next.firstTwin() == null || ownerOf(next) != null) continue;
-            if (!inDoubt.add(next.firstTwin()) && next.obstacle() == null) return i;
+            if (isFirstTwin(next)) inDoubt.add(next.id());
+            else if (inDoubt.contains(next.firstTwin())) return i;
         }
         return instructions.size();
+    }
+
+    private Instruction guarded(Instruction next) {
+        return switch (ownerOf(next)) {
+            case THIS_MESSAGE -> next;
+            case ANOTHER_MESSAGE -> next.with(Obstacle.ID_REUSED);
+            case UNDECIDED -> next.with(Obstacle.FIRST_TWIN_INVALID);
+        };
     }
 
     /// The first round waits for the request before, and only the last lets the next one in.
@@ -94,22 +96,21 @@ final class Twins {
         return isCancelled && ownerOf(sent) == Owner.ANOTHER_MESSAGE ? DUPLICATE : settlement;
     }
 
-    /// A cancel holds no content, so it tells nothing if this message asks for one too.
     private void learn(Instruction sent, Settlement settlement) {
-        UUID firstTwin = sent.firstTwin();
-        if (firstTwin == null) return;
-        switch (settlement.answer().status()) {
-            case APPLIED, DECLINED -> owners.putIfAbsent(firstTwin, Owner.THIS_MESSAGE);
-            case CONFLICT -> owners.putIfAbsent(firstTwin, Owner.ANOTHER_MESSAGE);
-            case INVALID -> owners.putIfAbsent(firstTwin, Owner.UNDECIDED);
-            case CANCELLED -> {
-                if (sent.obstacle() == null) owners.putIfAbsent(firstTwin, Owner.ANOTHER_MESSAGE);
-            }
-            case PENDING, REFUSED -> {}
-        }
+        if (!isFirstTwin(sent)) return;
+        Status status = settlement.answer().status();
+        if (!settlement.salt().isEmpty()) owners.put(sent.id(), Owner.THIS_MESSAGE);
+        else if (status.isCertified() || status == Status.CONFLICT) owners.put(sent.id(), Owner.ANOTHER_MESSAGE);
+        else owners.remove(sent.id());
     }
 
-    private @Nullable Owner ownerOf(Instruction instruction) {
-        return instruction.firstTwin() == null ? null : owners.get(instruction.firstTwin());
+    /// Any but a later twin finds out by itself whose its id is.
+    private Owner ownerOf(Instruction instruction) {
+        if (instruction.firstTwin() == null || isFirstTwin(instruction)) return Owner.THIS_MESSAGE;
+        return owners.getOrDefault(instruction.firstTwin(), Owner.UNDECIDED);
+    }
+
+    private static boolean isFirstTwin(Instruction instruction) {
+        return instruction.id().equals(instruction.firstTwin());
     }
 }

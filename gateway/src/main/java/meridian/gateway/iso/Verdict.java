@@ -19,7 +19,7 @@ record Verdict(String status, String code, String detail) {
             case APPLIED -> new Verdict(SETTLED, "", answer.reason());
             case DECLINED -> new Verdict(REJECTED, codeOfDecline(answer.reason()), answer.reason());
             case CANCELLED ->
-                obstacle == null || obstacle == Obstacle.NOT_YET_DUE
+                obstacle == null || !obstacle.canReject()
                         ? new Verdict(REJECTED, "DS02", "cancelled")
                         : new Verdict(REJECTED, obstacle.code(), obstacle.label());
             case CONFLICT -> new Verdict(REJECTED, "AM05", answer.reason());

@@ -311,7 +311,7 @@ paths:
                   first_twin:
                     type: string
                     format: uuid
-                    description: If its message has others with no UETR and the same identifiers, the id of the first. Send those up to the first that can be paid in the same request.
+                    description: If its message has others with no UETR and the same identifiers, the id of the first. Send that one earlier in the same request, with the obstacle paid_by_another_bank if it is not this bank's.
       responses:
         "200":
           description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`.

@@ -14,7 +14,7 @@ import java.util.Locale;
 /// its code in a batch, so new kinds go last.
 public enum Kind {
     TRANSFER(ACCOUNT | COUNTERPARTY | AMOUNT, 0, LINKED | DEADLINE | REFERENCE),
-    CANCEL(0, 0, 0),
+    CANCEL(0, 0, REFERENCE),
     OPEN(ACCOUNT, 0, 0),
     FREEZE(ACCOUNT, 0, 0),
     UNFREEZE(ACCOUNT, 0, 0),

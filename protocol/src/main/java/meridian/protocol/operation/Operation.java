@@ -34,7 +34,13 @@ public sealed interface Operation {
     }
 
     /// Uses up an id without paying.
-    record Cancel(UUID id) implements Operation {
+    ///
+    /// @param reference what is being rejected. With none, the cancel is of whatever else has this id
+    record Cancel(UUID id, Reference reference) implements Operation {
+        public Cancel(UUID id) {
+            this(id, Reference.NONE);
+        }
+
         @Override
         public Kind kind() {
             return Kind.CANCEL;

@@ -150,7 +150,7 @@ public final class OperationCursor {
         Kind kind = kind();
         return switch (kind) {
             case TRANSFER -> new Operation.Transfer(id(), own, other, amount, deadlineMs, reference(), linked());
-            case CANCEL -> new Operation.Cancel(id());
+            case CANCEL -> new Operation.Cancel(id(), reference());
             case OPEN, FREEZE, UNFREEZE, CLOSE -> new Operation.AccountChange(kind, id(), own);
             case HOLD -> new Operation.Hold(id(), own, other, amount, deadlineMs, reference());
             case POST_HOLD, VOID_HOLD ->

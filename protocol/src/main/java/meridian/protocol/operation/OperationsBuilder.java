@@ -36,7 +36,10 @@ public final class OperationsBuilder {
     public OperationsBuilder add(Operation operation) {
         switch (operation) {
             case Operation.Transfer transfer -> addTransfer(transfer);
-            case Operation.Cancel cancel -> head(cancel, 0);
+            case Operation.Cancel cancel -> {
+                head(cancel, optionFor(cancel.reference()));
+                reference(cancel.reference());
+            }
             case Operation.AccountChange change -> head(change, 0, change.account());
             case Operation.Hold hold -> addHold(hold);
             case Operation.HoldDecision decision -> {

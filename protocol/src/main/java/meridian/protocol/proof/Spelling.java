@@ -42,7 +42,7 @@ public record Spelling(List<String> banks, int decimals) {
                 if (transfer.linked()) json.put("linked", true);
                 yield putReference(json, transfer.reference());
             }
-            case Operation.Cancel _ -> json;
+            case Operation.Cancel cancel -> putReference(json, cancel.reference());
             case Operation.AccountChange change -> json.put("account", account(change.account()));
             case Operation.Hold hold -> {
                 putPayment(json, hold.from(), hold.to(), hold.amount()).put("expires_ms", hold.expiresMs());

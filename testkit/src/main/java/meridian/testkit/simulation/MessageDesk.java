@@ -21,7 +21,6 @@ import meridian.gateway.iso.Translator;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
-import meridian.protocol.operation.Operation;
 
 /// What a gateway process does with a pacs.008, on a simulated gateway.
 record MessageDesk(World world, int bank) {
@@ -50,7 +49,11 @@ record MessageDesk(World world, int bank) {
         for (Instruction instruction : instructions) {
             var _ = world.checker()
                     .banks()
-                    .submitted(bank, gateway.name() + " by message", () -> false, allowedFor(instruction));
+                    .submitted(
+                            bank,
+                            gateway.name() + " by message",
+                            () -> false,
+                            instruction.operation(KEYS.seal(instruction.content())));
         }
         gateway.process().run(() -> {
             var _ = new Settler(gateway.core(), KEYS, world.scheduler()::nowNanos, Runnable::run)
@@ -78,18 +81,5 @@ record MessageDesk(World world, int bank) {
                 read.deadlineMs(),
                 isMoved ? null : Obstacle.UNKNOWN_PAYEE_ACCOUNT,
                 read.firstTwin());
-    }
-
-    /// The only operation that this attempt may put on the ledger.
-    private static Operation allowedFor(Instruction read) {
-        if (read.obstacle() != null) return new Operation.Cancel(read.id());
-        return new Operation.Transfer(
-                read.id(),
-                requireNonNull(read.from()),
-                requireNonNull(read.to()),
-                read.amount(),
-                read.deadlineMs(),
-                KEYS.seal(read.content()).reference(),
-                false);
     }
 }

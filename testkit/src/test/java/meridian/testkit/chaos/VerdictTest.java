@@ -188,12 +188,12 @@ class VerdictTest {
     }
 
     @Test
-    void aPaidTransactionMayFindItsIdCancelledOnlyInTheRowOfAFlawedOne() throws IOException {
+    void aPaidTransactionInAnotherRowIsNamedAsADuplicate() throws IOException {
         run.payOrder(40);
         run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.NO_CREDITOR, Wording.PLAIN);
-        run.report(Wording.PLAIN, "RJCT", "DS02", "", Wording.PLAIN);
+        run.report(Wording.PLAIN, "RJCT", "AM05", "", Wording.PLAIN);
         assertBreaks();
-        run.report(Wording.PLAIN, "RJCT", "DS02", "", Wording.OTHER_TEXT, Wording.PLAIN);
+        run.report(Wording.PLAIN, "RJCT", "DS02", "", Wording.PLAIN);
         assertBreaks(Promise.STATUS_TRUE);
     }
 

@@ -1,5 +1,6 @@
 package meridian.testkit.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
@@ -11,12 +12,15 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
+import meridian.gateway.iso.Message;
+import meridian.gateway.iso.Pacs008;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -147,7 +151,7 @@ class IsoApiTest {
         String whole = pacs008("final", transaction(randomUUID(), "B01-7", "B02-7", "10"));
         String flawed = whole.replaceAll(part, replacement);
         assertStatuses(flawed, "RJCT " + code);
-        assertStatuses(whole, "RJCT DS02");
+        assertStatuses(whole, "RJCT AM05");
         assertStatuses(flawed, "RJCT " + code);
         assertEquals("1000.00", balance("B01-7"));
     }
@@ -181,9 +185,10 @@ class IsoApiTest {
             assertStatuses(pacs008("pair", rent, wages), "ACSC", "ACSC");
             assertStatuses(pacs008("pair", rent, fees, wages), "RJCT AM05", "RJCT AM05", "RJCT AM05");
             assertStatuses(pacs008("flawed", flawed, rent), "RJCT AM03", "ACSC");
-            assertStatuses(pacs008("flawed", flawed, flawed, rent), "RJCT AM03", "RJCT AM05", "RJCT AM05");
+            assertStatuses(pacs008("flawed", flawed, flawed, rent), "RJCT AM05", "RJCT AM05", "RJCT AM05");
+            assertStatuses(pacs008("flawed", rent), "RJCT AM05");
             assertStatuses(pacs008("rejected", flawed), "RJCT AM03");
-            assertStatuses(pacs008("rejected", wages, rent), "RJCT DS02", "RJCT AM05");
+            assertStatuses(pacs008("rejected", wages, rent), "RJCT AM05", "RJCT AM05");
         }
         assertEquals("996.00", balance("B01-12"));
     }
@@ -206,6 +211,39 @@ class IsoApiTest {
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-8", "5")), "RJCT AM05");
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "6")), "RJCT AM05");
         assertEquals("995.00", balance("B01-9"));
+    }
+
+    @Test
+    void behindAFirstTwinWithNoSealNothingNewIsPaid() throws Exception {
+        String rent = transaction(randomUUID(), "B01-13", "B02-13", "1").replaceAll("<UETR>.*</UETR>", "");
+        String wages = rent.replace(">1<", ">2<");
+        String paid = pacs008("unsealed", rent, wages);
+        ledger.awaitServing(GATEWAY);
+        var document = Pacs008.read(new ByteArrayInputStream(paid.getBytes(UTF_8)), 2);
+        for (Message.Transaction twin : document.messages().getFirst().transactions()) {
+            String plain = "{\"id\":\"%s\",\"from\":\"B01-13\",\"to\":\"B02-13\",\"amount\":\"%s.00\"}"
+                    .formatted(twin.id(), twin.amount());
+            assertEquals(
+                    "applied",
+                    ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", plain)
+                            .field("status"));
+        }
+
+        assertStatuses(paid, "ACSC", "ACSC");
+        assertStatuses(pacs008("unsealed", rent, rent.replace(">1<", ">3<"), wages), "ACSC", "RJCT AM05", "RJCT AM05");
+        assertEquals("997.00", balance("B01-13"));
+    }
+
+    @Test
+    void aTransactionWhoseIdTheBankCancelledIsRejectedAsCancelled() throws Exception {
+        UUID id = randomUUID();
+        ledger.awaitServing(GATEWAY);
+        assertEquals(
+                "cancelled",
+                ledger.asBank("B01", "/v1/transfers/" + id + "/cancel?timeout_ms=60000", "")
+                        .field("status"));
+        assertStatuses(pacs008("recalled", transaction(id, "B01-14", "B02-14", "1")), "RJCT DS02");
+        assertEquals("1000.00", balance("B01-14"));
     }
 
     @Test

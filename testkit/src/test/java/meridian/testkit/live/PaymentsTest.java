@@ -197,6 +197,25 @@ class PaymentsTest {
     }
 
     @Test
+    void aTwinOfAnotherBankIsNotPaidAgainInAnotherPlace(@TempDir Path dir) throws Exception {
+        String first = IsoDocuments.transaction(UUID.randomUUID(), "B06-14", "B06-15", "1")
+                .replaceAll("<UETR>.*</UETR>", "");
+        String second = first.replace("B06", "B07");
+        Path file = dir.resolve("twins.xml");
+        Path report = dir.resolve("report.xml");
+        for (int resend = 0; resend < 2; resend++) {
+            Files.writeString(file, IsoDocuments.pacs008("twins", first, second));
+            cluster.run("submit", file, "--report", report).succeeded();
+            assertEquals(List.of("ACSC", "ACSC"), IsoDocuments.statuses(Files.readString(report)));
+            Files.writeString(file, IsoDocuments.pacs008("twins", second, first));
+            cluster.run("submit", file, "--report", report).failedWith("conflict");
+            assertEquals(List.of("RJCT AM05", "RJCT AM05"), IsoDocuments.statuses(Files.readString(report)));
+        }
+        assertEquals("99999.00", cluster.balance("B06-14"));
+        assertEquals("99999.00", cluster.balance("B07-14"));
+    }
+
+    @Test
     void aPayeeCanCheckAMessageThatSubmitPaid(@TempDir Path dir) throws Exception {
         UUID id = UUID.randomUUID();
         String paid = IsoDocuments.transaction(id, "B06-3", "B07-3", "10");
@@ -207,7 +226,7 @@ class PaymentsTest {
         Path report = dir.resolve("report.xml");
         cluster.run("submit", file, "--report", report).failedWith("1 invalid (wrong_currency)");
         String statuses = Files.readString(report);
-        assertEquals(List.of("ACSC", "RJCT AM03", "RJCT DS02", "RJCT AM05"), IsoDocuments.statuses(statuses));
+        assertEquals(List.of("ACSC", "RJCT AM03", "RJCT AM05", "RJCT AM05"), IsoDocuments.statuses(statuses));
         String salt = IsoDocuments.select(statuses, "pacs.002.001.10", "//AcctSvcrRef", ".")
                 .getFirst();
         Path receipt = Files.write(

@@ -70,7 +70,7 @@ final class Reports {
     }
 
     /// Whatever else comes under a paid id is named as a duplicate. Without a UETR an id belongs to a place in the
-    /// message, so a transaction that moves to the front may find that id used up by a flawed one's rejection.
+    /// message.
     private static String flawBetween(Report settled, Report other) {
         boolean isSame = settled.wording() == other.wording();
         if (isSettled(other)) {
@@ -80,9 +80,7 @@ final class Reports {
         if (isSame && (settled.hasUetr() || settled.message().equals(other.message()))) return "both ACSC and RJCT";
         if (other.code().equals("AM05")) return "";
         if (settled.hasUetr() || rowOf(settled) == rowOf(other)) return "a duplicate that is not named";
-        boolean isExplained =
-                other.code().equals("DS02") && isFlawed(settled.message().getFirst());
-        return isSame && !isExplained ? "both ACSC and RJCT" : "";
+        return isSame ? "both ACSC and RJCT" : "";
     }
 
     private static int rowOf(Report report) {
