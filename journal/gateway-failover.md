@@ -46,6 +46,7 @@ a starved one looks the same.
 
 A spare that reached no member at first answered every write `pending`, since it might have forwarded the id itself. But
 without a quorum writes are to be refused. It now keeps what it has forwarded until its index has it, and refuses the rest.
+At first it forgot all beyond 8 MiB, and so could refuse an open id. The excess is now folded into a bit for each id, so its only mistake is a needless `pending`.
 
 ## The client
 

@@ -96,7 +96,7 @@ final class Forwards {
 
     /// Whether the writer may hold an id of this submission that this gateway's index does not.
     boolean mayBeKnownToWriter(Submission submission) {
-        return submission.isForwarded() || forwarded.hasAnyOf(submission.operations());
+        return submission.isForwarded() || forwarded.mayHaveAnyOf(submission.operations());
     }
 
     void expire(long chainHeight) {
