@@ -16,6 +16,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [pacing](pacing.md): How much a leader keeps in flight, and how often it proposes.
 - [fence](fence.md): A node that has forgotten what it signed.
 - [early-certificates](early-certificates.md): A certificate in four trips, and then three. Modelled, and not built.
+- [early-certificates-review](early-certificates-review.md): Eighteen holes around those rules, and what closes each.
 
 ## Membership and liars
 
