@@ -2,11 +2,15 @@ package meridian.protocol.message;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.chain.Trail;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -97,19 +101,53 @@ public sealed interface ConsensusMessage extends Message {
     }
 
     /// A NULLIFY vote with the notarization of its lock.
-    record Nullified(Signed<Nullify> vote, @Nullable Certificate<Vote> lock) implements ConsensusMessage {
+    ///
+    /// @param trail from the lock to the tip, if that is above the lock
+    record Nullified(
+            Signed<Nullify> vote,
+            @Nullable Certificate<Vote> lock,
+            @Nullable Trail trail) implements ConsensusMessage {
+        public Nullified(Signed<Nullify> vote, @Nullable Certificate<Vote> lock) {
+            this(vote, lock, null);
+        }
+
+        /// @param checked PROPOSEs whose signatures the caller has checked before
+        public boolean isValid(SigningDomain domain, Committee committee, Predicate<Signed<Vote>> checked) {
+            return vote.statement().canOpen()
+                    && showsItsTip(committee)
+                    && vote.isValid(domain, committee)
+                    && Nullification.provesLock(vote.statement(), lock, domain, committee)
+                    && proposes().stream().allMatch(each -> checked.test(each) || each.isValid(domain, committee));
+        }
+
+        private boolean showsItsTip(Committee committee) {
+            Nullify said = vote.statement();
+            if (trail == null || !said.hasTipAboveLock()) return trail == null && !said.hasTipAboveLock();
+            return lock != null
+                    && trail.lowest().hash().equals(lock.statement().block())
+                    && trail.tip().equals(said.tip())
+                    && trail.isJoined(committee);
+        }
+
+        private List<Signed<Vote>> proposes() {
+            return trail == null ? List.of() : trail.proposes();
+        }
+
         @Override
         public List<Signed<?>> statements() {
-            return with(List.of(vote), lock);
+            var all = new ArrayList<>(with(List.of(vote), lock));
+            all.addAll(proposes());
+            return all;
         }
 
         static Nullified read(Reader in) {
-            return new Nullified(Signed.read(in, Nullify::read), in.optional(Certificate::readVote));
+            return new Nullified(
+                    Signed.read(in, Nullify::read), in.optional(Certificate::readVote), in.optional(Trail::read));
         }
 
         @Override
         public void write(Writer out) {
-            out.put(vote).optional(lock);
+            out.put(vote).optional(lock).optional(trail);
         }
     }
 

@@ -22,6 +22,21 @@ public record Nullify(
         this(epoch, view, lock, null);
     }
 
+    /// Whether a view may be opened with it: any tip is at most [Tip#MAX_ABOVE_LOCK] blocks above a lock of its own
+    /// view,
+    /// or is of an earlier view. Version 1 says nothing of tips.
+    public boolean canOpen() {
+        if (tip == null) return version > 1;
+        Rank rank = tip.rank();
+        return rank.view() > 0
+                && (rank.view() < lock.view()
+                        || (rank.view() == lock.view() && rank.height() - lock.height() <= Tip.MAX_ABOVE_LOCK));
+    }
+
+    public boolean hasTipAboveLock() {
+        return tip != null && tip.rank().isAbove(lock);
+    }
+
     @Override
     public int signersNeeded(Committee committee) {
         return committee.quorum();
