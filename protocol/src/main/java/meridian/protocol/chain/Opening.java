@@ -101,7 +101,7 @@ public record Opening(Nullification nullification, List<Trail> trails) implement
         return isValid(domain, committee, _ -> false);
     }
 
-    /// @param checked PROPOSEs whose signatures the caller has checked before
+    /// Takes the signatures of the `checked` PROPOSEs on trust.
     public boolean isValid(SigningDomain domain, Committee committee, Predicate<Signed<Vote>> checked) {
         return isWellFormed(committee)
                 && nullification.isValid(domain, committee)

@@ -111,7 +111,7 @@ public sealed interface ConsensusMessage extends Message {
             this(vote, lock, null);
         }
 
-        /// @param checked PROPOSEs whose signatures the caller has checked before
+        /// Takes the signatures of the `checked` PROPOSEs on trust.
         public boolean isValid(SigningDomain domain, Committee committee, Predicate<Signed<Vote>> checked) {
             return vote.statement().canOpen()
                     && showsItsTip(committee)
