@@ -3,6 +3,8 @@ package meridian.protocol.evidence;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.CompactHeader;
@@ -11,7 +13,11 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
 import meridian.protocol.crypto.Peaks;
 import meridian.protocol.evidence.Misbehaviour.Divergence;
+import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Statement;
+import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
@@ -24,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 ///     began above the lower block
 /// @param path with a single header: the leaf that its ancestors hold at the lower block's height, which is another
 public record Fork(List<CompactHeader> headers, @Nullable Divergence path) implements Misbehaviour.Exhibit {
-    private static final int MAX_HEADERS = 64;
+    static final int MAX_HEADERS = 64;
 
     public Fork {
         headers = List.copyOf(headers);
@@ -32,10 +38,21 @@ public record Fork(List<CompactHeader> headers, @Nullable Divergence path) imple
         require(path == null || headers.size() == 1, "a path leads to the signed header itself");
     }
 
-    /// What the block at `laterHeight` says of its view at `height`.
-    ///
-    /// @param headerAt the chain of that block, which has a descent
-    public static Fork of(long height, long laterHeight, LongFunction<BlockHeader> headerAt) {
+    /// What the block at `laterHeight` says of its view at `height`. Null if that takes a header that the chain lacks.
+    public static @Nullable Fork of(long height, long laterHeight, LongFunction<@Nullable BlockHeader> chain) {
+        try {
+            return along(
+                    height,
+                    laterHeight,
+                    at -> Optional.ofNullable(chain.apply(at))
+                            .filter(header -> header.version() > 1)
+                            .orElseThrow());
+        } catch (NoSuchElementException notHeld) {
+            return null;
+        }
+    }
+
+    private static Fork along(long height, long laterHeight, LongFunction<BlockHeader> headerAt) {
         CompactHeader later = headerAt.apply(laterHeight).compact();
         long first = laterHeight - later.ancestorCount();
         if (height < first) return new Fork(List.of(later), null);
@@ -51,20 +68,30 @@ public record Fork(List<CompactHeader> headers, @Nullable Divergence path) imple
 
     @Override
     public @Nullable Offence offence(Statement first, Statement second) {
-        return first instanceof Vote lower
-                        && second instanceof Vote higher
-                        && Offence.mustShareAChain(lower, higher)
-                        && leadsDownFrom(higher)
-                        && leavesOut(lower)
+        Vote lower = Offence.voteIn(first);
+        if (lower == null || !leavesOut(lower)) return null;
+        if (second instanceof Nullify nullify) {
+            Tip tip = nullify.tip();
+            boolean denied = first instanceof Outcome outcome
+                    && outcome.grade() == Outcome.Grade.VOTED
+                    && nullify.epoch() == lower.epoch()
+                    && nullify.view() >= lower.view()
+                    && tip != null
+                    && tip.rank().view() == lower.view()
+                    && leadsDownFrom(tip.rank(), tip.block());
+            return denied ? Offence.VOTE_AND_SKIP : null;
+        }
+        Vote higher = Offence.voteIn(second);
+        return higher != null && Offence.mustShareAChain(lower, higher) && leadsDownFrom(higher.rank(), higher.block())
                 ? Offence.TWO_BRANCHES
                 : null;
     }
 
-    private boolean leadsDownFrom(Vote vote) {
-        Hash block = vote.block();
-        long height = vote.height();
+    private boolean leadsDownFrom(Rank rank, Hash top) {
+        Hash block = top;
+        long height = rank.height();
         for (CompactHeader header : headers) {
-            if (!header.hash().equals(block) || header.height() != height || header.view() != vote.view()) return false;
+            if (!header.hash().equals(block) || header.height() != height || header.view() != rank.view()) return false;
             block = header.parent();
             height--;
         }

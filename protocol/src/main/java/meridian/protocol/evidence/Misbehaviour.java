@@ -9,9 +9,12 @@ import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.History;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public record Misbehaviour(
         Signed<?> first, Signed<?> second, @Nullable Exhibit exhibit) implements Writable {
     /// Ties together two statements at different heights.
-    public sealed interface Exhibit extends Writable permits Divergence, Fork {
+    public sealed interface Exhibit extends Writable permits Divergence, Fork, Rewrite {
         /// The offence that it shows in these statements, the lower one first.
         @Nullable
         Offence offence(Statement first, Statement second);
@@ -38,6 +41,11 @@ public record Misbehaviour(
     public record Divergence(Hash leaf, List<Hash> path) implements Exhibit {
         public Divergence {
             path = List.copyOf(path);
+        }
+
+        public static Divergence of(Anchor.Earlier recorded) {
+            return new Divergence(
+                    History.leaf(recorded.commit()), recorded.proof().path());
         }
 
         /// Whether this shows that `later` builds on another result than `earlier`.
@@ -64,6 +72,27 @@ public record Misbehaviour(
         }
     }
 
+    /// The result that a COMMIT's history holds for the block of an OUTCOME. A leaf would not do, since another block
+    /// may
+    /// honestly have taken that height.
+    public record Rewrite(Anchor.Earlier recorded) implements Exhibit {
+        @Override
+        public @Nullable Offence offence(Statement first, Statement second) {
+            return first instanceof Outcome outcome
+                            && second instanceof Commit later
+                            && outcome.epoch() == later.epoch()
+                            && Offence.differOnOneBlock(outcome, recorded.commit())
+                            && recorded.proof().proves(recorded.commit(), later)
+                    ? Offence.TWO_HISTORIES
+                    : null;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(recorded);
+        }
+    }
+
     public Misbehaviour {
         require(first.seat() == second.seat(), "the statements are by different members");
         require(offenceOf(first, second, exhibit) != null, "an honest member could have signed both statements");
@@ -76,6 +105,20 @@ public record Misbehaviour(
         return Offence.of(other.statement(), one.statement()) != null ? new Misbehaviour(other, one, null) : null;
     }
 
+    /// The offence that the exhibit shows in two statements, the lower one first, if it shows one.
+    public static @Nullable Misbehaviour of(Signed<?> first, Signed<?> second, Exhibit exhibit) {
+        return first.seat() == second.seat() && offenceOf(first, second, exhibit) != null
+                ? new Misbehaviour(first, second, exhibit)
+                : null;
+    }
+
+    /// The offence in a result and a later COMMIT, if there is one, given what the latter's history holds at that
+    /// height.
+    public static @Nullable Misbehaviour ofHistory(Signed<?> result, Signed<?> later, Anchor.Earlier recorded) {
+        return of(
+                result, later, result.statement() instanceof Outcome ? new Rewrite(recorded) : Divergence.of(recorded));
+    }
+
     public Offence offence() {
         return requireNonNull(offenceOf(first, second, exhibit));
     }
@@ -86,8 +129,9 @@ public record Misbehaviour(
                 : exhibit.offence(first.statement(), second.statement());
     }
 
-    /// The newest version among its statements.
+    /// 1 if the first release could read it, and otherwise 2.
     public int version() {
+        if (first.statement() instanceof Outcome || second.statement() instanceof Outcome) return 2;
         return Math.max(first.statement().version(), second.statement().version());
     }
 
@@ -117,9 +161,10 @@ public record Misbehaviour(
 
     private String deed() {
         return switch (offence()) {
-            case TWO_BLOCKS -> twoBlocks((Vote) first.statement(), (Vote) second.statement());
-            case TWO_BRANCHES -> twoBranches((Vote) first.statement(), (Vote) second.statement());
-            case FINALIZE_AND_SKIP -> finalizeAndSkip((Vote) first.statement(), (Nullify) second.statement());
+            case TWO_BLOCKS -> twoBlocks(voteIn(first), voteIn(second));
+            case TWO_BRANCHES -> twoBranches(voteIn(first), voteIn(second));
+            case FINALIZE_AND_SKIP -> skip("voted to finalize");
+            case VOTE_AND_SKIP -> skip("vouched for the outcome of");
             case TWO_RESULTS -> "signed two different results for height " + heightOf(first);
             case TWO_HISTORIES ->
                 "signed a result for height %s, and one for height %s that builds on a different result"
@@ -148,13 +193,18 @@ public record Misbehaviour(
                         higher.height());
     }
 
-    private static String finalizeAndSkip(Vote vote, Nullify nullify) {
-        return "voted to finalize height %s of view %s, and denied that vote when it left view %s"
-                .formatted(vote.height(), vote.view(), nullify.view());
+    private String skip(String verb) {
+        Vote vote = voteIn(first);
+        return "%s height %s of view %s, and denied that vote when it left view %s"
+                .formatted(verb, vote.height(), vote.view(), ((Nullify) second.statement()).view());
     }
 
-    private static long heightOf(Signed<?> commit) {
-        return ((Commit) commit.statement()).height();
+    private static Vote voteIn(Signed<?> signed) {
+        return requireNonNull(Offence.voteIn(signed.statement()));
+    }
+
+    private static long heightOf(Signed<?> result) {
+        return ((Result) result.statement()).height();
     }
 
     public static Misbehaviour read(Reader in) {
@@ -166,6 +216,7 @@ public record Misbehaviour(
             case 0 -> null;
             case 1 -> Divergence.read(in);
             case 2 -> Fork.read(in);
+            case 3 -> new Rewrite(Anchor.Earlier.read(in));
             default -> throw new MalformedException("unknown kind of exhibit");
         };
     }
@@ -178,6 +229,7 @@ public record Misbehaviour(
             case null -> out.u8(0);
             case Divergence divergence -> out.u8(1).put(divergence);
             case Fork fork -> out.u8(2).put(fork);
+            case Rewrite rewrite -> out.u8(3).put(rewrite);
         }
     }
 }

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// instance has been checked.
 public final class MisbehaviourFile {
     public static final String FORMAT = "meridian-misbehaviour/2";
-    /// For a proof whose statements are all of version 1, so that every verifier that can read them does.
+    /// For a proof with only the first release's statements, so that every verifier that can read them does.
     public static final String FIRST_FORMAT = "meridian-misbehaviour/1";
 
     private final Misbehaviour proof;

@@ -3,10 +3,14 @@ package meridian.protocol.message;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.evidence.Convictions;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Statement;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -17,13 +21,15 @@ public sealed interface EvidenceMessage extends Message {
     int MAX_STATEMENTS = 256;
     int MAX_PROOFS = 16;
     int MAX_RESULTS = 1024;
+    int MAX_DECISIONS = 128;
 
     @SuppressWarnings("ClassInitializationDeadlock") // Naming a variant does not initialize it.
     Variants<EvidenceMessage> VARIANTS = new Variants<EvidenceMessage>("evidence message")
             .with(1, Report.class, Report::read)
             .with(2, Acknowledge.class, in -> new Acknowledge(Marks.read(in)))
             .with(3, Dispute.class, in -> new Dispute(in.list(MAX_STATEMENTS, Signed::readAny)))
-            .with(4, Forked.class, in -> new Forked(LedgerFork.read(in)));
+            .with(4, Forked.class, in -> new Forked(LedgerFork.read(in)))
+            .with(5, Decisions.class, Decisions::read);
 
     @Override
     default Lane lane() {
@@ -98,6 +104,28 @@ public sealed interface EvidenceMessage extends Message {
         @Override
         public void write(Writer out) {
             out.put(fork);
+        }
+    }
+
+    /// Sent once a second while an early certificate has no COMMIT certificate to match: such certificates, and the
+    /// sender's own newest finalization in their epochs.
+    record Decisions(List<Certificate<?>> certificates) implements EvidenceMessage {
+        public Decisions {
+            MalformedException.require(
+                    certificates.stream().allMatch(certificate -> Convictions.decides(certificate.statement())),
+                    "a certificate decides no block");
+        }
+
+        static Decisions read(Reader in) {
+            return new Decisions(in.list(MAX_DECISIONS, each -> Certificate.read(each, Statement.VARIANTS::read)));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.list(certificates, (to, certificate) -> {
+                Statement.VARIANTS.write(to, certificate.statement());
+                to.list(certificate.signatures());
+            });
         }
     }
 

@@ -13,7 +13,7 @@ public record Anchor(
         Certificate<Commit> certificate, @Nullable Earlier earlier) implements Writable {
     /// A commit in the history of the certified one.
     public record Earlier(Commit commit, HistoryProof proof) implements Writable {
-        static Earlier read(Reader in) {
+        public static Earlier read(Reader in) {
             return new Earlier(Commit.read(in), HistoryProof.read(in));
         }
 

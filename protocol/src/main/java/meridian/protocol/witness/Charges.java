@@ -17,6 +17,7 @@ import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,11 @@ final class Charges {
         return committee != null && senders.checked(signed.isValid(epochs.domain(), committee));
     }
 
+    boolean isGenuine(Certificate<?> certificate) {
+        Committee committee = epochs.committeeOf(certificate.statement().epoch());
+        return committee != null && senders.checked(certificate.isValid(epochs.domain(), committee));
+    }
+
     /// Whether the signer is already proved a cheat in that epoch, so that nothing more it signs is of interest.
     boolean covers(Signed<?> signed) {
         Map<Integer, Charge> seats = byEpoch.get(signed.statement().epoch());
@@ -88,9 +94,10 @@ final class Charges {
 
     /// Checks what a peer says is a fork.
     void hear(LedgerFork fork) {
-        Committee committee = epochs.committeeOf(fork.epoch());
-        if (committee != null && isNews(fork) && senders.checked(fork.isValid(epochs.domain(), committee)))
-            expose(fork);
+        boolean known = Math.max(
+                        fork.one().statement().epoch(), fork.other().statement().epoch())
+                <= epochs.epoch();
+        if (known && isNews(fork) && senders.checked(fork.isValid(epochs))) expose(fork);
     }
 
     /// Takes a fork whose signatures hold.
@@ -103,8 +110,7 @@ final class Charges {
     }
 
     void accuseSigners(LedgerFork fork) {
-        for (Signed<?> signed : fork.one().signed())
-            compare(signed, fork.other().signed());
+        fork.offences().forEach(this::press);
     }
 
     /// Later committees that a forked one vouched for are no better than it, so only a ceremony settles a fork.

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
@@ -16,9 +17,10 @@ import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
-import meridian.protocol.vote.Tally;
+import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,7 @@ final class Examiner {
     private static final int GIVE_UP_AFTER = 10;
 
     private static final Comparator<Slot.Waiting> LOWEST_LOCK_FIRST =
-            Comparator.comparing(entry -> ((Nullify) entry.signed().statement()).lock());
+            Comparator.comparing(Slot.Waiting::signed, Oath.LOCK.lowestFirst());
 
     private final WitnessSettings settings;
     private final Frontier frontier;
@@ -85,6 +87,7 @@ final class Examiner {
 
     private void judge(Slot slot, Committee committee, long nowNanos) {
         if (slot.result == null) inferResult(slot, committee);
+        if (slot.view == Slot.UNKNOWN_VIEW) inferView(slot, committee);
         forkFinder.inspect(slot, committee, nowNanos);
         if (slot.place.isOfView()) slot.waiting.sort(LOWEST_LOCK_FIRST);
         List<Dossier> seats = dossiers.of(committee, nowNanos);
@@ -112,22 +115,35 @@ final class Examiner {
     /// A host that lags has no result yet, and no time to check and pass on all that it hears. If f+1 members have
     /// sent it the same COMMIT themselves, one of them is honest. Otherwise it takes a quorum's signatures.
     private void inferResult(Slot slot, Committee committee) {
-        slot.result = vouchedFor(slot, committee);
+        slot.result = vouchedFor(slot, committee, statement -> statement instanceof Commit commit ? commit : null);
         if (slot.result != null) return;
-        List<Signed<?>> commits = slot.commits();
-        if (commits.size() < committee.quorum()) return;
-        Certificate<Commit> certificate = certify(commits, committee);
+        if (slot.commits().size() < committee.quorum()) return;
+        Certificate<Commit> certificate = slot.certificate(charges.epochs().domain(), committee);
         if (certificate != null) slot.result = certificate.statement();
     }
 
-    private static @Nullable Commit vouchedFor(Slot slot, Committee committee) {
-        var senders = new HashMap<Commit, Set<Peer>>();
+    /// A gateway has no blocks, but the members' OUTCOMEs name their views.
+    private void inferView(Slot slot, Committee committee) {
+        Long view = vouchedFor(
+                slot,
+                committee,
+                statement -> statement instanceof Outcome outcome && slot.agrees(outcome) ? outcome.view() : null);
+        if (view == null) return;
+        slot.view = view;
+        frontier.reach(slot.place.epoch(), view);
+    }
+
+    /// What f+1 members have claimed in statements that they sent themselves.
+    private static <T> @Nullable T vouchedFor(
+            Slot slot, Committee committee, Function<Statement, @Nullable T> claimIn) {
+        var senders = new HashMap<T, Set<Peer>>();
         for (Slot.Waiting entry : slot.waiting) {
-            if (entry.signed().statement() instanceof Commit commit
+            T claim = claimIn.apply(entry.signed().statement());
+            if (claim != null
                     && entry.from() instanceof Peer.Node sender
                     && committee.seatOf(sender.name()) == entry.signed().seat()) {
-                Set<Peer> backers = senders.computeIfAbsent(commit, _ -> new HashSet<>());
-                if (backers.add(sender) && backers.size() > committee.faults()) return commit;
+                Set<Peer> backers = senders.computeIfAbsent(claim, _ -> new HashSet<>());
+                if (backers.add(sender) && backers.size() > committee.faults()) return claim;
             }
         }
         return null;
@@ -144,7 +160,7 @@ final class Examiner {
     }
 
     private void noteAgreeing(Signed<?> signed, Slot slot, Dossier dossier, long nowNanos) {
-        if (signed.statement() instanceof Vote vote && vote.kind() == Vote.Kind.FINALIZE) dossier.packed(vote);
+        dossier.packed(signed.statement());
         if (!(signed.statement() instanceof Commit commit)) return;
         Signed<?> latest = dossier.latestAgreeing;
         if (slot.ownResult && (latest == null || Place.of(latest.statement()).height() <= commit.height())) {
@@ -165,17 +181,15 @@ final class Examiner {
         Dossier dossier = dossiers.of(committee, nowNanos).get(stray.seat());
         boolean decisive = Frontier.isDecisive(stray, slot);
         boolean near = decisive || frontier.isNear(stray.statement(), committee);
-        boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.isLowestLock(nullify);
+        boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.deniesMore(nullify);
         TokenBucket allowance = near ? dossier.near : dossier.far;
         if (!decisive && !deniesMore && !allowance.hasTokens(nowNanos)) return false;
         if (!charges.isGenuine(stray)) return true;
         boolean allowed = allowance.tryTake(1, nowNanos);
         record(stray, dossier);
         if (decisive) window.change(slot, () -> slot.rivals.add(stray));
-        if (decisive && stray.statement() instanceof Commit) {
-            if (dossier.rivalCommit == null) dossier.rivalCommit = stray;
-            if (allowed) confront(slot, nowNanos);
-        }
+        if (decisive && dossier.rivalResult == null && slot.rewrites(stray.statement())) dossier.rivalResult = stray;
+        if (decisive && allowed && stray.statement() instanceof Commit) confront(slot, nowNanos);
         return true;
     }
 
@@ -188,6 +202,11 @@ final class Examiner {
         Statement statement = stray.statement();
         Slot own = window.find(Place.of(statement));
         if (own != null) charges.compare(stray, own.all());
+        Tip tip = statement instanceof Nullify nullify ? nullify.tip() : null;
+        if (tip != null) {
+            Slot atTip = window.find(new Place(statement.epoch(), tip.rank().height()));
+            if (atTip != null) charges.compare(stray, atTip.all());
+        }
         if (charges.epochs().endOf(statement.epoch()) instanceof Handover.Certified(var ending)) {
             charges.compare(stray, ending.signed());
         }
@@ -212,13 +231,5 @@ final class Examiner {
         for (Signed<?> commit : slot.commits()) {
             if (slot.agrees(commit.statement())) hasten(commit, nowNanos);
         }
-    }
-
-    private @Nullable Certificate<Commit> certify(List<Signed<?>> commits, Committee committee) {
-        var tally = new Tally<Commit>(charges.epochs().domain(), committee);
-        for (Signed<?> signed : commits) {
-            tally.add(new Signed<>((Commit) signed.statement(), signed.seat(), signed.signature()));
-        }
-        return tally.certificate();
     }
 }

@@ -3,6 +3,7 @@ package meridian.protocol.witness;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
@@ -11,7 +12,7 @@ import meridian.protocol.message.EvidenceMessage.Marks;
 import meridian.protocol.message.EvidenceMessage.Report;
 import meridian.protocol.message.EvidenceMessage.ResultDigest;
 import meridian.protocol.port.Network;
-import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +42,12 @@ final class Gossip {
 
     private final Network network;
     private final long session;
+    private final Predicate<Signed<?>> concernsGateways;
     private final Map<Peer, Listener> listeners = new LinkedHashMap<>();
 
-    Gossip(Network network, long session, boolean everyResult) {
+    /// @param concernsGateways whether a gateway may hold a counterpart to this stray
+    Gossip(Network network, long session, boolean everyResult, Predicate<Signed<?>> concernsGateways) {
+        this.concernsGateways = concernsGateways;
         this.network = network;
         this.session = session;
         results = new Backlog<>(everyResult ? MAX_RESULTS : 1 + MAX_DOUBTFUL_ENDS);
@@ -89,6 +93,13 @@ final class Gossip {
         network.broadcast(List.copyOf(listeners.keySet()), new EvidenceMessage.Forked(fork));
     }
 
+    /// Needs none either, for the same reason.
+    void show(List<Certificate<?>> decisions) {
+        List<Peer> nodes =
+                listeners.keySet().stream().filter(Peer.Node.class::isInstance).toList();
+        network.broadcast(nodes, new EvidenceMessage.Decisions(decisions));
+    }
+
     private void report(Peer peer, Listener listener, long nowNanos) {
         boolean retry = listener.inFlight != null;
         if (retry && nowNanos - listener.sentNanos < RETRY_NANOS) return;
@@ -112,11 +123,9 @@ final class Gossip {
         return new Report(upTo, strayPage.items(), proofPage.items(), resultPage.items());
     }
 
-    /// A gateway is shown no votes but COMMITs, so it holds no counterpart to the others.
-    private static Report forGateway(Report report) {
-        List<Signed<?>> commits = report.strays().stream()
-                .filter(stray -> stray.statement() instanceof Commit)
-                .toList();
-        return new Report(report.upTo(), commits, report.proofs(), List.of());
+    private Report forGateway(Report report) {
+        List<Signed<?>> strays =
+                report.strays().stream().filter(concernsGateways).toList();
+        return new Report(report.upTo(), strays, report.proofs(), List.of());
     }
 }

@@ -1,11 +1,15 @@
 package meridian.protocol.witness;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.LedgerFork;
-import meridian.protocol.evidence.Misbehaviour.Divergence;
+import meridian.protocol.evidence.Records;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
@@ -38,15 +42,21 @@ public interface Host {
         done.run();
     }
 
-    /// Asks for the leaf of `height` in the host's history as of `laterHeight`. The answer comes on any thread, and is
+    /// Asks for the result at `height` in the host's history as of `laterHeight`. The answer comes on any thread, and
+    /// is
     /// null if the host lacks the blocks.
-    default void trace(long height, long laterHeight, Consumer<@Nullable Divergence> answer) {
+    default void trace(long height, long laterHeight, Consumer<Anchor.@Nullable Earlier> answer) {
         answer.accept(null);
     }
 
     /// Like [#trace], for what the host's block at `laterHeight` says of its view at `height`.
     default void descent(long height, long laterHeight, Consumer<@Nullable Fork> answer) {
         answer.accept(null);
+    }
+
+    /// Runs the reader, on any thread, with the host's records and the headers of its block log.
+    default void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
+        reader.accept(Records.NONE, _ -> null);
     }
 
     /// Stores these votes for good, in place of the page's earlier ones.

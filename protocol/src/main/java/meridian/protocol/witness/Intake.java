@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
@@ -53,23 +54,16 @@ final class Intake {
         frontier.advance(result, view);
         Slot slot = window.slot(Place.of(result), nowNanos);
         if (slot.ownResult) return;
-        if (slot.result != null && !slot.result.equals(result)) window.reopen(slot, nowNanos);
+        Commit inferred = slot.result;
+        if (inferred != null && !inferred.equals(result)) window.reopen(slot, nowNanos);
         slot.result = result;
-        slot.view = view;
+        if (view != Slot.UNKNOWN_VIEW || !result.equals(inferred)) slot.view = view;
         slot.ownResult = true;
-    }
-
-    /// Whether the host may have a result there that the window lacks.
-    boolean isForgotten(Place place) {
-        Commit latest = frontier.latest();
-        if (latest == null || place.height() <= 0 || place.height() > latest.height()) return false;
-        Slot slot = window.find(place);
-        return slot == null || !slot.ownResult;
     }
 
     /// Without its result a true statement would be passed on as a stray. Only a genuine one is worth a read.
     private void recallFor(Signed<?> signed, Place place, long nowNanos) {
-        if (!isForgotten(place)) return;
+        if (!frontier.isForgotten(place, window)) return;
         TokenBucket signer =
                 recallsBySeat.computeIfAbsent(signed.seat(), _ -> new TokenBucket(RECALLS_PER_SECOND, BURST, nowNanos));
         if (!signer.hasTokens(nowNanos) || !charges.isGenuine(signed)) return;
@@ -105,26 +99,30 @@ final class Intake {
     }
 
     /// A sender that has filled its room cannot have what matters dropped. One genuine statement is kept for each
-    /// position that can affect the ledger, and of one view's NULLIFYs, the one that denies most.
+    /// position that can affect the ledger, and of one view's NULLIFYs, the ones that deny most.
     private boolean mustBeKept(Signed<?> signed, @Nullable Slot slot) {
         Committee committee = charges.epochs().committeeOf(signed.statement().epoch());
         if (committee == null || charges.covers(signed)) return false;
         boolean decisive = slot != null && Frontier.isDecisive(signed, slot);
         if (!decisive && !frontier.isNear(signed.statement(), committee)) return false;
         if (slot == null) return charges.isGenuine(signed);
-        boolean redundant =
-                slot.waiting.stream().anyMatch(kept -> kept.checked() && provesAllOf(kept.signed(), signed));
-        if (redundant || !charges.isGenuine(signed)) return false;
-        slot.waiting.removeIf(kept -> kept.checked() && provesAllOf(signed, kept.signed()));
+        List<Signed<?>> kept = slot.waiting.stream()
+                .filter(entry -> entry.checked() && entry.signed().seat() == signed.seat())
+                .<Signed<?>>map(Slot.Waiting::signed)
+                .toList();
+        if (!(signed.statement() instanceof Nullify)) {
+            Object position = Position.keyOf(signed.statement());
+            return kept.stream().noneMatch(other -> position.equals(Position.keyOf(other.statement())))
+                    && charges.isGenuine(signed);
+        }
+        List<Signed<?>> lowest = Oath.ALL.stream()
+                .<Signed<?>>map(oath -> Stream.concat(kept.stream(), Stream.of(signed))
+                        .min(oath.lowestFirst())
+                        .orElseThrow())
+                .toList();
+        if (!lowest.contains(signed) || !charges.isGenuine(signed)) return false;
+        slot.waiting.removeIf(entry -> kept.contains(entry.signed()) && !lowest.contains(entry.signed()));
         return true;
-    }
-
-    /// Whether, of two statements in one slot, the first conflicts with all that the second does.
-    private static boolean provesAllOf(Signed<?> one, Signed<?> other) {
-        if (one.seat() != other.seat()) return false;
-        return (one.statement() instanceof Nullify first && other.statement() instanceof Nullify second)
-                ? !first.lock().isAbove(second.lock())
-                : one.statement().equals(other.statement());
     }
 
     private boolean isKnownOrForged(Signed<?> signed) {

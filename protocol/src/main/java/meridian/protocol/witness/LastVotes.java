@@ -19,8 +19,11 @@ final class LastVotes {
     /// Where an honest member's votes are all on one chain.
     private record Line(long epoch, long view, int seat, boolean proposes) {
         static Line of(Signed<Vote> signed) {
-            Vote vote = signed.statement();
-            return new Line(vote.epoch(), vote.view(), signed.seat(), vote.kind() == Vote.Kind.PROPOSE);
+            return of(signed.statement(), signed.seat());
+        }
+
+        static Line of(Vote vote, int seat) {
+            return new Line(vote.epoch(), vote.view(), seat, vote.kind() == Vote.Kind.PROPOSE);
         }
 
         Host.Page page() {
@@ -65,15 +68,15 @@ final class LastVotes {
     }
 
     /// Whether a higher vote of this one's line is known, without reading the disk.
-    boolean hasLatelyPassed(Signed<Vote> vote) {
-        Signed<Vote> last = unsaved.get(Line.of(vote));
-        return last != null && BY_HEIGHT.compare(last, vote) > 0;
+    boolean hasLatelyPassed(Vote vote, int seat) {
+        Signed<Vote> last = unsaved.get(Line.of(vote, seat));
+        return last != null && last.statement().height() > vote.height();
     }
 
     /// The highest vote of this one's line. It reads the disk.
     @Nullable
-    Signed<Vote> inLineOf(Signed<Vote> vote) {
-        var line = Line.of(vote);
+    Signed<Vote> inLineOf(Vote vote, int seat) {
+        var line = Line.of(vote, seat);
         Map<Line, Signed<Vote>> page = load(line.page());
         Signed<Vote> recent = unsaved.get(line);
         return recent == null ? page.get(line) : page.merge(line, recent, LastVotes::higher);

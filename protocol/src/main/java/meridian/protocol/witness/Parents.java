@@ -21,9 +21,9 @@ final class Parents {
     /// Four seconds of the quickest leader, and a stray takes one to arrive.
     private static final int KEPT_EACH = 1024;
 
-    private record Position(long epoch, long view, long height) {
-        static Position of(Vote vote, int above) {
-            return new Position(vote.epoch(), vote.view(), vote.height() + above);
+    private record Spot(long epoch, long view, long height) {
+        static Spot of(Vote vote, int above) {
+            return new Spot(vote.epoch(), vote.view(), vote.height() + above);
         }
     }
 
@@ -32,7 +32,7 @@ final class Parents {
 
     private final Dossiers dossiers;
     private final Charges charges;
-    private final Map<String, SequencedMap<Position, Shown>> byMember = new HashMap<>();
+    private final Map<String, SequencedMap<Spot, Shown>> byMember = new HashMap<>();
 
     Parents(Dossiers dossiers, Charges charges) {
         this.dossiers = dossiers;
@@ -46,10 +46,10 @@ final class Parents {
         var kept = byMember.computeIfAbsent(proposer, _ -> new LinkedHashMap<>());
         var shown = new Shown(signed, header);
         Vote vote = signed.statement();
-        kept.merge(Position.of(vote, 0), shown, (old, _) -> charges.isGenuine(old.signed) ? old : shown);
+        kept.merge(Spot.of(vote, 0), shown, (old, _) -> charges.isGenuine(old.signed) ? old : shown);
         if (kept.size() > KEPT_EACH) kept.pollFirstEntry();
 
-        Shown below = kept.get(Position.of(vote, -1));
+        Shown below = kept.get(Spot.of(vote, -1));
         Dossier dossier = dossiers.find(signed);
         if (below != null) compare(below.signed, shown);
         if (dossier != null) compare(dossier.proposalAt(vote.view(), vote.height() - 1), shown);
@@ -59,7 +59,7 @@ final class Parents {
     void compareWithChild(Signed<?> signed) {
         if (!(signed.statement() instanceof Vote vote)) return;
         var kept = byMember.get(proposerOf(signed));
-        if (kept != null) compare(signed, kept.get(Position.of(vote, 1)));
+        if (kept != null) compare(signed, kept.get(Spot.of(vote, 1)));
     }
 
     /// Forgets those who have left office.

@@ -4,19 +4,21 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Rank;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
+import meridian.protocol.vote.Tally;
 import meridian.protocol.vote.Vote;
-import meridian.protocol.wire.Reader;
-import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// What has been seen at one [Place], most of it unchecked. Statements wait as objects until they are judged. Those
@@ -32,6 +34,9 @@ final class Slot {
 
     private static final byte[] NOTHING = {};
     private static final int OVERHEAD_BYTES = 500;
+
+    /// Three of votes, two of OUTCOMEs, and the COMMIT.
+    private static final int KINDS = 6;
 
     final Place place;
     final long createdNanos;
@@ -58,9 +63,13 @@ final class Slot {
 
     private byte[] packed = NOTHING;
     private boolean certificateRecalled;
-    private long finalizingSeats;
-    private long lowestFinalizedView = Long.MAX_VALUE;
-    private long highestFinalizedView;
+
+    /// The seats whose packed statements bind an [Oath], and the range of those statements' views.
+    private long bindingSeats;
+
+    private long lowestBindingView = Long.MAX_VALUE;
+    private long highestBindingView;
+    private boolean bindsTips;
 
     Slot(Place place, long nowNanos) {
         this.place = place;
@@ -70,8 +79,35 @@ final class Slot {
     /// Two statements that conflict at one height can never both agree with the same result.
     boolean agrees(Statement statement) {
         if (result == null) return false;
-        if (!(statement instanceof Vote vote)) return statement.equals(result);
-        return vote.block().equals(result.block()) && (view == UNKNOWN_VIEW || vote.view() == view);
+        return switch (statement) {
+            case Vote vote -> vote.block().equals(result.block()) && mayBeOf(vote.view());
+            case Outcome outcome -> outcome.commit().equals(result) && mayBeOf(outcome.view());
+            case Commit _, Nullify _ -> statement.equals(result);
+        };
+    }
+
+    /// Whether it is a result that no honest history with this slot's result has room for. An OUTCOME for another block
+    /// may
+    /// just have been undone.
+    boolean rewrites(Statement statement) {
+        return result != null
+                && statement instanceof Result claim
+                && !claim.commit().equals(result)
+                && (claim instanceof Commit || claim.commit().block().equals(result.block()));
+    }
+
+    private boolean mayBeOf(long claimed) {
+        return view == UNKNOWN_VIEW || claimed == view;
+    }
+
+    /// The certificate of the result, if its COMMITs are here. It checks their signatures.
+    @Nullable
+    Certificate<Commit> certificate(SigningDomain domain, Committee committee) {
+        var tally = new Tally<Commit>(domain, committee);
+        for (Signed<?> commit : commits()) {
+            if (result == null || agrees(commit.statement())) tally.add(commit.as(Commit.class));
+        }
+        return tally.certificate();
     }
 
     List<Signed<?>> all() {
@@ -103,13 +139,15 @@ final class Slot {
                 .toList();
     }
 
+    /// Whether a rival already proves all that this would. One that differs only in its lineage adds nothing.
     boolean hasRival(Signed<?> signed) {
         return rivals.stream()
-                .anyMatch(rival ->
-                        rival.seat() == signed.seat() && rival.statement().equals(signed.statement()));
+                .anyMatch(rival -> rival.seat() == signed.seat()
+                        && Position.keyOf(rival.statement()).equals(Position.keyOf(signed.statement()))
+                        && Misbehaviour.of(rival, signed) == null);
     }
 
-    /// Keeps statements that agree with the result. Honest members sign at most four each, so if there are twice as
+    /// Keeps statements that agree with the result. Each member has one of each kind, so if there are twice as
     /// many, some are forgeries or repeats, and those must not crowd out the real ones.
     void pack(List<Signed<?>> agreeing, int seats, Predicate<Signed<?>> isGenuine) {
         if (agreeing.isEmpty()) return;
@@ -119,15 +157,14 @@ final class Slot {
             merged.addAll(agreeing);
             all = List.copyOf(merged);
         }
-        if (all.size() > 8 * seats) {
-            var seen = new HashSet<Map.Entry<Integer, Statement>>();
+        if (all.size() > 2 * KINDS * seats) {
+            var seen = new HashSet<List<Object>>();
             all = all.stream()
                     .filter(isGenuine)
-                    .filter(signed -> seen.add(Map.entry(signed.seat(), signed.statement())))
-                    .limit(4L * seats)
+                    .filter(signed -> seen.add(List.of(signed.seat(), kindOf(signed.statement()))))
                     .toList();
         }
-        packed = new Writer(200 * all.size()).list(all, Signed::writeAny).toBytes();
+        packed = Packing.pack(all);
         agreeing.forEach(this::index);
     }
 
@@ -144,11 +181,11 @@ final class Slot {
         if (!(sweeping.statement() instanceof Nullify nullify)) {
             return place.height() > Place.of(sweeping.statement()).height();
         }
-        boolean aboveLock = highestFinalizedView > nullify.lock().view()
-                || (highestFinalizedView == nullify.lock().view()
-                        && place.height() > nullify.lock().height());
-        boolean finalized = (finalizingSeats >> sweeping.seat() & 1) != 0;
-        if (finalized && aboveLock && lowestFinalizedView <= nullify.view()) return true;
+        var highest = new Rank(highestBindingView, place.height());
+        boolean denied = highest.isAbove(Oath.LOCK.in(nullify))
+                || (bindsTips && !Oath.TIP.in(nullify).isAbove(highest));
+        boolean binds = (bindingSeats >> sweeping.seat() & 1) != 0;
+        if (binds && denied && lowestBindingView <= nullify.view()) return true;
         for (Waiting entry : waiting) {
             if (Misbehaviour.of(entry.signed(), sweeping) != null) return true;
         }
@@ -160,14 +197,24 @@ final class Slot {
     }
 
     private void index(Signed<?> signed) {
-        if (signed.statement() instanceof Vote vote && vote.kind() == Vote.Kind.FINALIZE) {
-            finalizingSeats |= 1L << signed.seat();
-            lowestFinalizedView = Math.min(lowestFinalizedView, vote.view());
-            highestFinalizedView = Math.max(highestFinalizedView, vote.view());
-        }
+        Oath oath = Oath.boundBy(signed.statement());
+        if (oath == null) return;
+        long signedView = Oath.rankOf(signed.statement()).view();
+        bindingSeats |= 1L << signed.seat();
+        bindsTips |= oath == Oath.TIP;
+        lowestBindingView = Math.min(lowestBindingView, signedView);
+        highestBindingView = Math.max(highestBindingView, signedView);
+    }
+
+    private static Object kindOf(Statement statement) {
+        return switch (statement) {
+            case Vote vote -> vote.kind();
+            case Outcome outcome -> outcome.grade();
+            case Commit _, Nullify _ -> statement.getClass();
+        };
     }
 
     private List<Signed<?>> unpacked() {
-        return packed.length == 0 ? List.of() : new Reader(packed).list(8 * Committee.MAX_SIZE, Signed::readAny);
+        return packed.length == 0 ? List.of() : Packing.unpack(packed);
     }
 }

@@ -3,6 +3,7 @@ package meridian.protocol.witness;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Erra
         for (Dossier dossier : dossiers.all()) {
             Signed<?> latest = dossier.latestAgreeing;
             if (latest == null || charges.covers(latest)) continue;
-            dossier.untraced.removeIf(this::isOwnResult);
+            dossier.untraced.removeIf(this::isHarmless);
             var vouching = (Commit) latest.statement();
             Signed<?> stray = dossier.nextToTrace(vouching.height());
             Signed<?> later = stray == null ? null : genuineCopyOf(latest);
@@ -24,24 +25,23 @@ record Tracer(Loop loop, Window window, Dossiers dossiers, Charges charges, Erra
     }
 
     private void trace(Dossier dossier, Signed<?> stray, Signed<?> later, Runnable done) {
-        var earlier = (Commit) stray.statement();
-        var vouching = (Commit) later.statement();
-        host.trace(earlier.height(), vouching.height(), divergence -> {
-            if (divergence != null) {
+        long height = ((Result) stray.statement()).height();
+        host.trace(height, ((Commit) later.statement()).height(), recorded -> {
+            if (recorded != null) {
                 loop.post(() -> {
                     dossier.untraced.remove(stray);
-                    if (divergence.separates(earlier, vouching))
-                        charges.press(new Misbehaviour(stray, later, divergence));
+                    Misbehaviour proof = Misbehaviour.ofHistory(stray, later, recorded);
+                    if (proof != null) charges.press(proof);
                 });
             }
             done.run();
         });
     }
 
-    /// It was a stray only because the host lagged.
-    private boolean isOwnResult(Signed<?> commit) {
-        Slot slot = window.find(Place.of(commit.statement()));
-        return slot != null && slot.ownResult && slot.agrees(commit.statement());
+    /// It was a stray only because the host lagged, or it is an OUTCOME that was undone.
+    private boolean isHarmless(Signed<?> result) {
+        Slot slot = window.find(Place.of(result.statement()));
+        return slot != null && slot.ownResult && !slot.rewrites(result.statement());
     }
 
     /// A liar may follow each COMMIT with a copy whose signature is spoilt.

@@ -1,12 +1,17 @@
 package meridian.protocol.witness;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.evidence.Offence;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 
-/// Compares stray votes with their signers' [LastVotes]. That catches a vote whose counterpart the window has
+/// Compares stray votes and OUTCOMEs with their signers' [LastVotes]. That catches a vote whose counterpart the window
+/// has
 /// forgotten, and one that never had a counterpart at its own height.
 record VoteTracer(
         Loop loop,
@@ -21,25 +26,26 @@ record VoteTracer(
     void traceDue() {
         for (Dossier dossier : dossiers.all()) {
             dossier.untracedVotes.removeIf(stray -> charges.covers(stray) || isForFinalBlock(stray));
-            for (Signed<Vote> stray : dossier.untracedVotes.stream().toList()) {
-                if (!lastVotes.hasLatelyPassed(stray) && !isOver(stray.statement())) continue;
+            for (Signed<?> stray : List.copyOf(dossier.untracedVotes)) {
+                Vote vote = requireNonNull(Offence.voteIn(stray.statement()));
+                if (!lastVotes.hasLatelyPassed(vote, stray.seat()) && !isOver(vote)) continue;
                 errands.add(dossier, stray, done -> {
                     dossier.untracedVotes.remove(stray);
-                    trace(stray, done);
+                    trace(stray, vote, done);
                 });
             }
         }
     }
 
-    private void trace(Signed<Vote> stray, Runnable done) {
-        Signed<Vote> last = lastVotes.inLineOf(stray);
-        if (last == null || last.statement().height() <= stray.statement().height()) {
+    private void trace(Signed<?> stray, Vote vote, Runnable done) {
+        Signed<Vote> last = lastVotes.inLineOf(vote, stray.seat());
+        if (last == null || last.statement().height() <= vote.height()) {
             Misbehaviour conflict = last == null ? null : Misbehaviour.of(last, stray);
             if (conflict != null) charges.press(conflict);
             done.run();
             return;
         }
-        host.descent(stray.statement().height(), last.statement().height(), fork -> {
+        host.descent(vote.height(), last.statement().height(), fork -> {
             if (fork != null && fork.offence(stray.statement(), last.statement()) != null) {
                 loop.post(() -> charges.press(new Misbehaviour(stray, last, fork)));
             }
@@ -48,7 +54,7 @@ record VoteTracer(
     }
 
     /// It was a stray only because the host lagged.
-    private boolean isForFinalBlock(Signed<Vote> stray) {
+    private boolean isForFinalBlock(Signed<?> stray) {
         Slot slot = window.find(Place.of(stray.statement()));
         return slot != null && slot.ownResult && slot.agrees(stray.statement());
     }

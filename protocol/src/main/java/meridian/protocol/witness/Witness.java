@@ -10,6 +10,7 @@ import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.evidence.Offence;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.EvidenceMessage;
@@ -27,6 +28,7 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,7 @@ public final class Witness implements Receiver {
     private final Parents parents;
     private final VoteTracer voteTracer;
     private final Gossip gossip;
+    private final Inquest inquest;
 
     private final List<Commit> unreported = new ArrayList<>();
     private final Set<Peer> disputedLately = new HashSet<>();
@@ -89,7 +92,7 @@ public final class Witness implements Receiver {
         window = new Window(settings, senders);
         dossiers = new Dossiers(settings.straysPerSecond());
         errands = new Errands(loop, host);
-        gossip = new Gossip(network, session, settings.reportsEveryResult());
+        gossip = new Gossip(network, session, settings.reportsEveryResult(), this::concernsGateways);
         charges = new Charges(epochs, host, senders, proof -> {
             gossip.proofs.add(proof, loop.nanoTime());
             mustReportNow = true;
@@ -109,6 +112,7 @@ public final class Witness implements Receiver {
         intake = new Intake(frontier, window, dossiers, charges, errands, this::hasten, loop.nanoTime());
         tracer = new Tracer(loop, window, dossiers, charges, errands, host);
         voteTracer = new VoteTracer(loop, frontier, window, dossiers, charges, lastVotes, errands, host);
+        inquest = new Inquest(loop, frontier, window, charges, senders, errands, gossip, host);
         gossip.address(members(epochs));
         charges.restore(stored);
     }
@@ -117,6 +121,7 @@ public final class Witness implements Receiver {
         loop.every(settings.tick(), this::tick);
         loop.every(RESULT_PERIOD, this::reportResults);
         loop.every(RESULT_PERIOD, this::traceVotes);
+        loop.every(RESULT_PERIOD, inquest::round);
         loop.every(SAVE_PERIOD, lastVotes::save);
     }
 
@@ -146,8 +151,16 @@ public final class Witness implements Receiver {
     public void settled(Commit result, long view) {
         inbox.add(() -> {
             intake.settle(result, view, loop.nanoTime());
+            inquest.settled(result);
             if (settings.reportsEveryResult()) unreported.add(result);
         });
+    }
+
+    /// The host has checked this early certificate, and its COMMIT certificate is late. The witness shows it to the
+    /// members
+    /// until its result is [#settled].
+    public void unsettled(Certificate<Outcome> certificate) {
+        inbox.add(() -> inquest.unsettled(certificate));
     }
 
     /// The host has found an offence that takes more than the statements to see.
@@ -221,6 +234,7 @@ public final class Witness implements Receiver {
             case Report report -> senders.charging(from, () -> acknowledge(from, report));
             case Acknowledge(Marks upTo) -> gossip.acknowledged(from, upTo, loop.nanoTime());
             case Forked(LedgerFork fork) -> senders.charging(from, () -> charges.hear(fork));
+            case EvidenceMessage.Decisions(var certificates) -> inquest.heard(from, certificates);
             case Dispute _ -> {}
         }
     }
@@ -243,7 +257,7 @@ public final class Witness implements Receiver {
         }
         var place = new Place(theirs.epoch(), theirs.height());
         Slot slot = window.find(place);
-        if (from instanceof Peer.Node && intake.isForgotten(place)) errands.recall(from, place.height());
+        if (from instanceof Peer.Node && frontier.isForgotten(place, window)) errands.recall(from, place.height());
         if (slot != null && slot.result != null && !ResultDigest.of(slot.result).equals(theirs)) {
             dispute(
                     from,
@@ -265,6 +279,19 @@ public final class Witness implements Receiver {
     private void spread(Signed<?> stray) {
         gossip.strays.add(stray, loop.nanoTime());
         parents.compareWithChild(stray);
+    }
+
+    /// A gateway holds only results. A vote or an OUTCOME can conflict with those only where a result was decided, and
+    /// all
+    /// others would cost it checks just when a leader has failed.
+    private boolean concernsGateways(Signed<?> stray) {
+        Vote vote = Offence.voteIn(stray.statement());
+        if (vote == null) return true;
+        Slot slot = window.find(Place.of(vote));
+        return slot != null
+                && vote.kind() != Vote.Kind.PROPOSE
+                && (slot.rewrites(stray.statement())
+                        || (Frontier.isDecisive(stray, slot) && !slot.agrees(stray.statement())));
     }
 
     private void hasten(Signed<?> proposal) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -17,12 +18,13 @@ import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.evidence.Records;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
-import meridian.protocol.proof.History;
 import meridian.protocol.proof.HistoryProof;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
@@ -62,7 +64,12 @@ public final class Accountability implements Part {
         /// Runs the reader on the block log's loop. The function that it is given returns null for a height not held.
         void withStored(Consumer<LongFunction<@Nullable StoredBlock>> reader);
 
-        /// The same for results alone, which cost far less to read.
+        /// What the node keeps beside its block log. It is read on that log's loop.
+        default Records records() {
+            return Records.NONE;
+        }
+
+        /// Like [#withStored], for results alone, which cost far less to read.
         void withResults(Consumer<LongFunction<Optional<BlockResults>>> reader);
     }
 
@@ -251,27 +258,25 @@ public final class Accountability implements Part {
 
         @Override
         public void descent(long height, long laterHeight, Consumer<@Nullable Fork> answer) {
-            around.withStored(stored -> {
-                LongFunction<BlockHeader> headers = at -> Optional.ofNullable(stored.apply(at))
-                        .map(block -> block.block().header())
-                        .filter(header -> header.version() > 1)
-                        .orElseThrow();
-                try {
-                    answer.accept(Fork.of(height, laterHeight, headers));
-                } catch (NoSuchElementException notHeld) {
-                    answer.accept(null);
-                }
-            });
+            withRecords((_, log) -> answer.accept(Fork.of(height, laterHeight, log)));
         }
 
         @Override
-        public void trace(long height, long laterHeight, Consumer<Misbehaviour.@Nullable Divergence> answer) {
+        public void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
+            around.withStored(stored -> reader.accept(
+                    around.records(),
+                    height -> Optional.ofNullable(stored.apply(height))
+                            .map(held -> held.block().header())
+                            .orElse(null)));
+        }
+
+        @Override
+        public void trace(long height, long laterHeight, Consumer<Anchor.@Nullable Earlier> answer) {
             around.withResults(stored -> {
                 LongFunction<BlockResults> results = at -> stored.apply(at).orElseThrow();
                 try {
-                    answer.accept(new Misbehaviour.Divergence(
-                            History.leaf(results.apply(height).commit()),
-                            HistoryProof.build(height, laterHeight, results).path()));
+                    answer.accept(new Anchor.Earlier(
+                            results.apply(height).commit(), HistoryProof.build(height, laterHeight, results)));
                 } catch (NoSuchElementException notHeld) {
                     LOG.log(Level.DEBUG, "cannot trace height " + height + " yet");
                     answer.accept(null);

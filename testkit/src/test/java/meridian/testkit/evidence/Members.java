@@ -12,10 +12,13 @@ import meridian.protocol.crypto.Merkle;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.History;
+import meridian.protocol.proof.HistoryProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
@@ -51,12 +54,12 @@ final class Members {
         return new Signed<>(statement, seat, signed(statement, 7).signature());
     }
 
-    static Certificate<Commit> certificate(Commit commit, int... seats) {
+    static <S extends Statement> Certificate<S> certificate(S statement, int... seats) {
         return new Certificate<>(
-                commit,
+                statement,
                 IntStream.of(seats)
                         .mapToObj(seat -> new Certificate.SeatSignature(
-                                seat, signed(commit, seat).signature()))
+                                seat, signed(statement, seat).signature()))
                         .toList());
     }
 
@@ -84,11 +87,28 @@ final class Members {
         return new Vote(kind, 1, view, height, new Hash(6, 6, 6, height));
     }
 
+    static Outcome outcome(Outcome.Grade grade, long view, Commit result) {
+        return new Outcome(grade, view, Hash.ZERO, result);
+    }
+
+    /// The result of the block that [#rivalVote] is for.
+    static Commit rivalResult(long height) {
+        return resultOf(new Hash(6, 6, 6, height), height);
+    }
+
+    static Commit resultOf(Hash block, long height) {
+        return new Commit(1, height, 0, block, Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
+    }
+
     static Misbehaviour.Divergence pathOf(long height, long laterHeight) {
+        return Misbehaviour.Divergence.of(recorded(height, laterHeight));
+    }
+
+    static Anchor.Earlier recorded(long height, long laterHeight) {
         List<Hash> leaves =
                 CHAIN.subList(0, (int) laterHeight).stream().map(History::leaf).toList();
-        return new Misbehaviour.Divergence(
-                leaves.get((int) height), Merkle.of(leaves).path((int) height));
+        return new Anchor.Earlier(
+                result(height), new HistoryProof(Merkle.of(leaves).path((int) height)));
     }
 
     private static List<Commit> chain(int length) {

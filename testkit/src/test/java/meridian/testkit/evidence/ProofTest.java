@@ -1,5 +1,6 @@
 package meridian.testkit.evidence;
 
+import static meridian.protocol.vote.Outcome.Grade.VOTED;
 import static meridian.protocol.vote.Vote.Kind.FINALIZE;
 import static meridian.protocol.vote.Vote.Kind.NOTARIZE;
 import static meridian.protocol.vote.Vote.Kind.PROPOSE;
@@ -10,6 +11,7 @@ import static meridian.testkit.evidence.Members.certificate;
 import static meridian.testkit.evidence.Members.ending;
 import static meridian.testkit.evidence.Members.falseResult;
 import static meridian.testkit.evidence.Members.forged;
+import static meridian.testkit.evidence.Members.outcome;
 import static meridian.testkit.evidence.Members.pathOf;
 import static meridian.testkit.evidence.Members.result;
 import static meridian.testkit.evidence.Members.rivalVote;
@@ -56,6 +58,8 @@ class ProofTest {
                 TWO_BLOCKS,
                 twoBranches(),
                 new Misbehaviour(signed(vote(FINALIZE, 1, 5), 2), signed(new Nullify(1, 3, new Rank(1, 4)), 2), null),
+                new Misbehaviour(
+                        signed(outcome(VOTED, 1, result(5)), 2), signed(new Nullify(1, 3, new Rank(1, 4)), 2), null),
                 new Misbehaviour(signed(result(5), 2), signed(falseResult(5), 2), null),
                 new Misbehaviour(signed(falseResult(5), 2), signed(result(77), 2), pathOf(5, 77)),
                 new Misbehaviour(signed(ending(5), 2), signed(result(6), 2), null));
@@ -92,7 +96,7 @@ class ProofTest {
         }
     }
 
-    private static Vote ofVersionOne(Vote vote) {
+    static Vote ofVersionOne(Vote vote) {
         return new Vote(vote.kind(), vote.epoch(), vote.view(), vote.height(), vote.block(), null);
     }
 

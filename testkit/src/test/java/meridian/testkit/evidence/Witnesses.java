@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
-import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
@@ -133,8 +133,8 @@ final class Witnesses {
         }
 
         @Override
-        public void trace(long height, long laterHeight, Consumer<Misbehaviour.@Nullable Divergence> answer) {
-            answer.accept(peer instanceof Peer.Node ? Members.pathOf(height, laterHeight) : null);
+        public void trace(long height, long laterHeight, Consumer<Anchor.@Nullable Earlier> answer) {
+            answer.accept(peer instanceof Peer.Node ? Members.recorded(height, laterHeight) : null);
         }
     }
 
