@@ -9,6 +9,7 @@ export {
 export type { Transfer } from "./gateway/transfer.js";
 export { type Genesis, parseGenesis } from "./ledger/genesis.js";
 export type { Balance } from "./proof/balance.js";
+export { type EarlyCertificate, verifyEarlyCertificate } from "./proof/early.js";
 export type { Misbehaviour } from "./proof/misbehaviour.js";
 export type { Receipt } from "./proof/receipt.js";
 export { verify } from "./proof/verify.js";

@@ -66,10 +66,14 @@ export function signerOf(seal: Seal, message: Buffer, committee: Committee): Mem
   return member;
 }
 
+export const quorumOf = (committee: Committee): number => Math.floor((2 * committee.members.length) / 3) + 1;
+
 export function checkQuorum({ commit, seals }: Certificate, committee: Committee, ledger: Buffer): void {
-  const quorum = Math.floor((2 * committee.members.length) / 3) + 1;
+  checkSeals(seals, signedBytes("commit/1", ledger, commit.encoded), committee, quorumOf(committee));
+}
+
+export function checkSeals(seals: readonly Seal[], message: Buffer, committee: Committee, quorum: number): void {
   check(new Set(seals.map(({ seat }) => seat)).size === seals.length, "a seat signs twice");
   check(seals.length >= quorum, `${seals.length} signatures are fewer than the quorum of ${quorum}`);
-  const message = signedBytes("commit/1", ledger, commit.encoded);
   for (const seal of seals) signerOf(seal, message, committee);
 }

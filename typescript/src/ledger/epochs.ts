@@ -22,6 +22,15 @@ export class Epochs {
     return committee;
   }
 
+  /** The committee in office at the commit's height, which must not be the last of its epoch. */
+  committeeBeforeEnd({ epoch, height }: Commit): Committee {
+    const committee = this.committeeOf(epoch);
+    const end = this.#ended.get(epoch)?.end;
+    const isWithin = height >= committee.firstHeight && (!end || height < end.height);
+    check(isWithin, `height ${height} is not before the end of epoch ${epoch}`);
+    return committee;
+  }
+
   checkCertificate(certificate: Certificate): void {
     const { commit } = certificate;
     const committee = this.committeeOf(commit.epoch);

@@ -43,7 +43,7 @@ export function isInHistory(leafHash: Buffer, height: bigint, siblings: Buffer[]
   return isInTree(leafHash, { index: height, siblings }, { size: later.height, hash: later.historyRoot });
 }
 
-function readEarlier(r: Reader, later: Commit): Commit {
+export function readEarlier(r: Reader, later: Commit): Commit {
   const commit = readCommit(r);
   check(isInHistory(leaf(commit.encoded), commit.height, readHashes(r), later), "the commit is not in the history");
   return commit;

@@ -27,7 +27,8 @@ export function verifyMisbehaviour(json: unknown, genesis: Genesis): Misbehaviou
     signerOf(seal, signedBytes(`${type}/${version}`, ledger, encoded), committee);
   signer(second);
   const { bank, node: culprit } = signer(first);
-  const format = first.version > 1 || second.version > 1 ? "meridian-misbehaviour/2" : "meridian-misbehaviour/1";
+  const isNew = [first, second].some(({ type, version }) => version > 1 || type === "outcome");
+  const format = isNew ? "meridian-misbehaviour/2" : "meridian-misbehaviour/1";
   const misbehaviour = { format, bank, culprit, offence, epoch: first.epoch } as const;
   checkClaims(claims, misbehaviour);
   return misbehaviour;

@@ -2,13 +2,20 @@ import { type Commit, readCommit, readSeal } from "../ledger/committee.js";
 import { leaf } from "../wire/merkle.js";
 import type { Reader } from "../wire/reader.js";
 import { check } from "../wire/unproven.js";
-import { isInHistory } from "./file.js";
+import { readEarlyOutcome } from "./early.js";
+import { isInHistory, readEarlier } from "./file.js";
 import { type Fork, readDivergence, readFork, separates } from "./fork.js";
 
 export type Offence =
-  "two_blocks" | "two_branches" | "finalize_and_skip" | "two_results" | "past_the_end" | "two_histories";
+  | "two_blocks"
+  | "two_branches"
+  | "finalize_and_skip"
+  | "vote_and_skip"
+  | "two_results"
+  | "past_the_end"
+  | "two_histories";
 
-const [PROPOSE, FINALIZE] = [0, 2];
+const [PROPOSE, NOTARIZE, FINALIZE] = [0, 1, 2];
 
 const readVote = (r: Reader) =>
   r.encoded(() => {
@@ -29,6 +36,10 @@ function readStatement(r: Reader) {
   const tag = r.u8();
   if (tag === 1) return { type: "vote", ...readVote(r) } as const;
   if (tag === 2) return { type: "nullify", ...readNullify(r) } as const;
+  if (tag === 4) {
+    const outcome = readEarlyOutcome(r);
+    return { type: "outcome", version: 1, epoch: outcome.commit.epoch, ...outcome } as const;
+  }
   check(tag === 3, `unknown kind of statement ${tag}`);
   return { type: "commit", version: 1, ...readCommit(r) } as const;
 }
@@ -37,34 +48,70 @@ const readSigned = (r: Reader) => ({ ...readStatement(r), seal: readSeal(r) });
 
 export function readAccusation(r: Reader) {
   const [first, second, exhibit] = [readSigned(r), readSigned(r), r.u8()];
-  check(exhibit <= 2, `unknown kind of exhibit ${exhibit}`);
+  check(exhibit <= 2 || (exhibit === 3 && second.type === "commit"), `unknown kind of exhibit ${exhibit}`);
   return {
     first,
     second,
     divergence: exhibit === 1 ? readDivergence(r) : undefined,
     fork: exhibit === 2 ? readFork(r) : undefined,
+    recorded: exhibit === 3 && second.type === "commit" ? readEarlier(r, second) : undefined,
   };
 }
 
 type Accusation = ReturnType<typeof readAccusation>;
-type Vote = ReturnType<typeof readVote>;
+type Statement = ReturnType<typeof readStatement>;
+type Nullify = ReturnType<typeof readNullify>;
+type Vote = NonNullable<ReturnType<typeof voteIn>>;
 
 /** The rule that one signer of both statements would have broken, if any. */
-export function offenceOf({ first, second, divergence, fork }: Accusation): Offence | undefined {
+export function offenceOf({ first, second, divergence, fork, recorded }: Accusation): Offence | undefined {
   if (first.epoch !== second.epoch) return undefined;
+  if (recorded)
+    return first.type === "outcome" && differOnOneBlock(first.commit, recorded) ? "two_histories" : undefined;
   if (first.type === "commit" && second.type === "commit" && !fork) return commitOffence(first, second, divergence);
-  if (first.type !== "vote" || divergence) return undefined;
-  if (second.type === "vote") return voteOffence(first, second, fork);
-  if (second.type !== "nullify" || fork || first.kind !== FINALIZE || second.view < first.view) return undefined;
-  const isLockBelow = second.lockView === first.view ? second.lockHeight < first.height : second.lockView < first.view;
-  return isLockBelow ? "finalize_and_skip" : undefined;
+  if (divergence) return undefined;
+  if (!fork && differOnOneBlock(resultIn(first), resultIn(second))) return "two_results";
+  const [vote, other] = [voteIn(first), voteIn(second)];
+  if (vote && second.type === "nullify") return skipOffence(vote, second, fork);
+  return vote && other && voteOffence(vote, other, fork);
+}
+
+/** An OUTCOME counts as a vote of version 2. */
+function voteIn(statement: Statement) {
+  if (statement.type === "vote") return { ...statement, isOutcome: false };
+  if (statement.type !== "outcome") return undefined;
+  const { grade, view, commit } = statement;
+  const kind = grade === "locked" ? FINALIZE : NOTARIZE;
+  return { version: 2, kind, view, height: commit.height, block: commit.block, isOutcome: true };
+}
+
+function resultIn(statement: Statement): Commit | undefined {
+  if (statement.type === "outcome") return statement.commit;
+  return statement.type === "commit" ? statement : undefined;
+}
+
+const differOnOneBlock = (one: Commit | undefined, other: Commit | undefined) =>
+  one && other && one.block.equals(other.block) && !one.encoded.equals(other.encoded);
+
+const outranks = (vote: Vote, view: bigint, height: bigint) =>
+  view === vote.view ? height < vote.height : view < vote.view;
+
+function skipOffence(vote: Vote, nullify: Nullify, fork: Fork | undefined): Offence | undefined {
+  const { view, lockView, lockHeight, tip } = nullify;
+  if (view < vote.view) return undefined;
+  if (vote.kind === FINALIZE) return !fork && outranks(vote, lockView, lockHeight) ? "finalize_and_skip" : undefined;
+  if (!vote.isOutcome) return undefined;
+  if (fork) return tip?.view === vote.view && separates(fork, vote, tip) ? "vote_and_skip" : undefined;
+  const isRival = tip?.view === vote.view && tip.height === vote.height && !tip.block.equals(vote.block);
+  return !tip || isRival || outranks(vote, tip.view, tip.height) ? "vote_and_skip" : undefined;
 }
 
 function voteOffence(first: Vote, second: Vote, fork: Fork | undefined): Offence | undefined {
   if (first.view !== second.view) return undefined;
   const isOneChain = first.version > 1 && second.version > 1 && (first.kind === PROPOSE) === (second.kind === PROPOSE);
   if (fork) return isOneChain && separates(fork, first, second) ? "two_branches" : undefined;
-  const isOneSlot = first.height === second.height && (first.kind === second.kind || isOneChain);
+  const isOneKind = first.kind === second.kind && !first.isOutcome && !second.isOutcome;
+  const isOneSlot = first.height === second.height && (isOneKind || isOneChain);
   return isOneSlot && !first.block.equals(second.block) ? "two_blocks" : undefined;
 }
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { parseGenesis, Unproven, verify } from "../../src/index.js";
+import { parseGenesis, Unproven, verify, verifyEarlyCertificate } from "../../src/index.js";
 import { genesis, vector, vectorsIn } from "../vectors.js";
 
 for (const folder of ["", "2/"]) {
@@ -38,6 +38,15 @@ for (const [name, field] of [
     }
   });
 }
+
+test("an early certificate takes five locked OUTCOMEs or six voted ones", () => {
+  const { handovers, valid, invalid } = JSON.parse(vector("2/early-certificates.json"));
+  const bytes = (hex: unknown) => Buffer.from(`${hex}`, "hex");
+  const open = (hex: unknown) =>
+    verifyEarlyCertificate(bytes(hex), handovers.map(bytes), parseGenesis(vector("2/genesis.json")));
+  for (const grade of ["locked", "voted"]) assert.equal(open(valid[grade]).grade, grade);
+  for (const [name, hex] of Object.entries(invalid)) assert.throws(() => open(hex), Unproven, name);
+});
 
 test("an amount above 2^53 minor units is exact", () => {
   const proven = verify(vector("valid/issue.json"), genesis);

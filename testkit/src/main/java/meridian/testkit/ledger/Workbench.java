@@ -230,7 +230,7 @@ public final class Workbench {
     public <S extends Statement> Certificate<S> certify(S statement) {
         Committee committee = committees.get((int) (statement.epoch() - Genesis.FIRST_EPOCH));
         var signatures = new ArrayList<Certificate.SeatSignature>();
-        for (int seat = 0; seat < committee.quorum(); seat++) {
+        for (int seat = 0; seat < statement.signersNeeded(committee); seat++) {
             Signer voter =
                     Objects.requireNonNull(voters.get(committee.member(seat).votingKey()));
             signatures.add(new Certificate.SeatSignature(seat, domain.sign(voter, statement)));

@@ -45,6 +45,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// Makes the shared test vectors: one genesis, files that a verifier must accept, and files that it must refuse.
 final class Vectors {
+    static final String EARLY_CERTIFICATES = "early-certificates";
+
     private static final AccountId ALICE = new AccountId(0, 1);
     private static final AccountId BOB = new AccountId(1, 2);
     private static final Reference REFERENCE = new Reference("c0ffee");
@@ -155,6 +157,7 @@ final class Vectors {
         files.put("valid/two-results", new MisbehaviourFile(proof, epochs).toJson());
         forge("culprit", "two-results", json -> json.put("culprit", "core-1").put("bank", "B001"));
         branches(epochs);
+        new OutcomeVectors(bench, epochs, files).add();
     }
 
     /// A block, and the third of a rival branch. The forgeries set a block against its own descendant.

@@ -7,25 +7,33 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import meridian.protocol.evidence.MisbehaviourFile;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.Receipt;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import tools.jackson.databind.JsonNode;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
 /// here. Those of the first release never change, and `-Dmeridian.writeVectors` writes those of version 2 again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
     private static final Path SECOND_FOLDER = FOLDER.resolve("2");
+    private static final String EARLY = Vectors.EARLY_CERTIFICATES + ".json";
 
     @Test
     void filesMadeEarlierAndFilesMadeNowGetTheirVerdicts() throws IOException {
@@ -44,6 +52,7 @@ class VectorsTest {
 
     private static NavigableMap<String, byte[]> storedIn(Path folder) throws IOException {
         var stored = new TreeMap<>(Map.of("genesis.json", Files.readAllBytes(folder.resolve("genesis.json"))));
+        if (folder.equals(SECOND_FOLDER)) stored.put(EARLY, Files.readAllBytes(folder.resolve(EARLY)));
         for (String verdict : List.of("valid", "invalid")) {
             try (var files = Files.list(folder.resolve(verdict))) {
                 for (Path file : files.toList())
@@ -54,9 +63,11 @@ class VectorsTest {
     }
 
     private static void assertVerdicts(NavigableMap<String, byte[]> vectors) {
+        byte[] early = vectors.remove(EARLY);
         var first = vectors.pollFirstEntry();
         assertEquals("genesis.json", first.getKey());
         Genesis genesis = Genesis.fromJson(first.getValue());
+        if (early != null) assertEarlyVerdicts(Json.parse(early), genesis);
         vectors.forEach((name, bytes) -> {
             var json = Json.parse(bytes);
             Executable verify = switch (Json.text(json, "format")) {
@@ -68,5 +79,20 @@ class VectorsTest {
             if (name.startsWith("valid/")) assertDoesNotThrow(verify, name);
             else assertThrows(MalformedException.class, verify, name);
         });
+    }
+
+    private static void assertEarlyVerdicts(JsonNode json, Genesis genesis) {
+        EpochChain epochs = EpochChain.of(genesis, Workbench.SCHEME)
+                .extend(Json.texts(json, "handovers", 16, hex -> decode(hex, Handover::read)));
+        for (String verdict : List.of("valid", "invalid")) {
+            json.required(verdict).forEachEntry((name, hex) -> {
+                Certificate<Outcome> certificate = decode(hex.stringValue(), Certificate::readOutcome);
+                assertEquals(verdict.equals("valid"), certificate.isValid(epochs.domain(), epochs.current()), name);
+            });
+        }
+    }
+
+    private static <T> T decode(String hex, Function<Reader, T> read) {
+        return Reader.decode(HexFormat.of().parseHex(hex), read);
     }
 }
