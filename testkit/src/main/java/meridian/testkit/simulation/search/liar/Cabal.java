@@ -1,5 +1,9 @@
 package meridian.testkit.simulation.search.liar;
 
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.message.ClientMessage;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -72,7 +76,9 @@ public final class Cabal {
         for (SimNode liar : liars) {
             var taste = new Taste(strategy, whims, dice.fork());
             tastes.put(liar.name(), taste);
-            liar.corrupt(new Composer(this, liar.name(), taste));
+            var composer = new Composer(this, liar.name(), taste);
+            liar.corrupt(composer);
+            consortium.network().tap((machine, message) -> overhear(composer, machine, message));
             if (dice.nextBoolean()) strategy = dice.nextLong();
         }
     }
@@ -86,6 +92,13 @@ public final class Cabal {
     @Override
     public String toString() {
         return tastes.entrySet().stream().map(Object::toString).collect(joining("\n"));
+    }
+
+    private void overhear(Composer liar, String machine, Message message) {
+        if (!(message instanceof ClientMessage.Executed) || tastes.containsKey(machine)) return;
+        for (Signed<?> signed : message.statements()) {
+            if (signed.statement() instanceof Outcome outcome) liar.outcomes.overheard(outcome);
+        }
     }
 
     boolean mayAfford(Message message) {

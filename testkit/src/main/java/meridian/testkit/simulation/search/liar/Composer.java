@@ -1,5 +1,7 @@
 package meridian.testkit.simulation.search.liar;
 
+import meridian.protocol.vote.Statement;
+
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -46,11 +48,13 @@ final class Composer implements Adversary {
     private record Place(long epoch, Rank rank, int proposer) {}
 
     final Cabal cabal;
-    private final String name;
+ final Outcomes outcomes;
+ private final String name;
     private final Taste taste;
     private final Taste lasting;
     private final Taste censorship;
     private final List<Habit> habits;
+ private final Tips tips;
     private final Map<Place, Hash> signed = new HashMap<>();
 
     /// The share of the kinds of message that it ignores, and of those that it holds back from some or all.
@@ -68,7 +72,9 @@ final class Composer implements Adversary {
         this.censorship = lasting.about("censors");
         this.deafness = lasting.pick("deafness", List.of(0.0, 0.0, 0.0, 0.05, 0.3));
         this.reticence = lasting.pick("reticence", List.of(0.0, 0.0, 0.0, 0.1, 0.5));
-        this.habits = IntStream.rangeClosed(
+        this.outcomes = new Outcomes(this, taste.about("outcomes"));
+ this.tips = new Tips(this, taste.about("tips"));
+ this.habits = IntStream.rangeClosed(
                         1, lasting.hasQuirk("is busy", 0.9) ? (int) lasting.scale("habits", 2, 5) : 1)
                 .mapToObj(number -> new Habit(this, taste.about("#" + number)))
                 .toList();
@@ -98,9 +104,7 @@ final class Composer implements Adversary {
     }
 
     /// Null while it has no seat.
-    @Nullable
-    Signed<Vote> sign(Vote vote) {
-        return cabal.keys.sign(cabal.keys.seatOf(name), vote);
+    <S extends Statement> @Nullable Signed<S> sign(S statement) { return cabal.keys.sign(cabal.keys.seatOf(name), statement);
     }
 
     @Override
@@ -145,7 +149,11 @@ final class Composer implements Adversary {
         for (Habit habit : habits) replaced |= habit.outgoing(to, message);
         if (replaced || (message instanceof EvidenceMessage && lasting.likes("is discreet", 0.8))) return;
         if (message instanceof Nullified && doubts() != Doubts.HONEST && isLedByALiar()) return;
-        Message said = message instanceof Heartbeat beat ? withDoubts(beat) : message;
+        Message said = switch (message) {
+            case Heartbeat beat -> withDoubts(beat);
+            case Nullified nullified -> tips.inPlaceOf(nullified);
+            default -> message;
+        };
         String kind = kindOf(message);
         if (!lasting.hasQuirk("holds back " + kind, reticence)) send(to, said, 0);
         else holdBack(to, said, taste.about(kind));
