@@ -1,9 +1,5 @@
 package meridian.testkit.simulation.search.liar;
 
-import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Signed;
-import meridian.protocol.message.ClientMessage;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -18,10 +14,13 @@ import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.operation.OperationsBuilder;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Signed;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimBank;

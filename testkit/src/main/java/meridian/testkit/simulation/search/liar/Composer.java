@@ -1,7 +1,5 @@
 package meridian.testkit.simulation.search.liar;
 
-import meridian.protocol.vote.Statement;
-
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -30,6 +28,7 @@ import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
@@ -48,13 +47,13 @@ final class Composer implements Adversary {
     private record Place(long epoch, Rank rank, int proposer) {}
 
     final Cabal cabal;
- final Outcomes outcomes;
- private final String name;
+    final Outcomes outcomes;
+    private final String name;
     private final Taste taste;
     private final Taste lasting;
     private final Taste censorship;
     private final List<Habit> habits;
- private final Tips tips;
+    private final Tips tips;
     private final Map<Place, Hash> signed = new HashMap<>();
 
     /// The share of the kinds of message that it ignores, and of those that it holds back from some or all.
@@ -73,8 +72,8 @@ final class Composer implements Adversary {
         this.deafness = lasting.pick("deafness", List.of(0.0, 0.0, 0.0, 0.05, 0.3));
         this.reticence = lasting.pick("reticence", List.of(0.0, 0.0, 0.0, 0.1, 0.5));
         this.outcomes = new Outcomes(this, taste.about("outcomes"));
- this.tips = new Tips(this, taste.about("tips"));
- this.habits = IntStream.rangeClosed(
+        this.tips = new Tips(this, taste.about("tips"));
+        this.habits = IntStream.rangeClosed(
                         1, lasting.hasQuirk("is busy", 0.9) ? (int) lasting.scale("habits", 2, 5) : 1)
                 .mapToObj(number -> new Habit(this, taste.about("#" + number)))
                 .toList();
@@ -104,7 +103,8 @@ final class Composer implements Adversary {
     }
 
     /// Null while it has no seat.
-    <S extends Statement> @Nullable Signed<S> sign(S statement) { return cabal.keys.sign(cabal.keys.seatOf(name), statement);
+    <S extends Statement> @Nullable Signed<S> sign(S statement) {
+        return cabal.keys.sign(cabal.keys.seatOf(name), statement);
     }
 
     @Override

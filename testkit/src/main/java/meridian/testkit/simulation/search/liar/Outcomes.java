@@ -1,16 +1,16 @@
 package meridian.testkit.simulation.search.liar;
 
-import meridian.protocol.vote.Outcome;
-import meridian.protocol.committee.Peer;
-import java.util.HashSet;
 import java.time.Duration;
-import java.util.Set;
-import meridian.protocol.vote.Signed;
+import java.util.HashSet;
 import java.util.List;
-
+import java.util.Set;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Executed;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Signed;
 
-/// One liar's OUTCOMEs, beyond those of its replica. It seconds an honest member's at once and in either grade, whatever
+/// One liar's OUTCOMEs, beyond those of its replica. It seconds an honest member's at once and in either grade,
+/// whatever
 /// its own lock and tip are, so that as few honest signatures as possible make an early certificate.
 final class Outcomes {
     private enum Grades {

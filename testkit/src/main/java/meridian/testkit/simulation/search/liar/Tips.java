@@ -1,20 +1,19 @@
 package meridian.testkit.simulation.search.liar;
 
-import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.crypto.Signature;
-import meridian.protocol.crypto.Hash;
-import meridian.protocol.vote.Vote;
-import meridian.protocol.vote.Nullify;
-import meridian.protocol.chain.ChainEnd;
-import java.util.stream.Stream;
-import meridian.protocol.vote.Tip;
-import org.jspecify.annotations.Nullable;
-import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Signed;
 import java.util.List;
+import java.util.stream.Stream;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Trail;
-
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.message.ConsensusMessage.Nullified;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Tip;
+import meridian.protocol.vote.Vote;
+import org.jspecify.annotations.Nullable;
 
 /// Puts another tip in a liar's NULLIFY, with a trail that is well formed, so that it can stand in an opening.
 final class Tips {
@@ -44,7 +43,8 @@ final class Tips {
 
     Nullified inPlaceOf(Nullified honest) {
         Certificate<Vote> lock = honest.lock();
-        BlockHeader locked = lock == null ? null : notebook.header(lock.statement().block());
+        BlockHeader locked =
+                lock == null ? null : notebook.header(lock.statement().block());
         if (locked == null || locked.version() == 1 || !taste.likes("are false", 0.5)) return honest;
         Trail trail = switch (taste.pick("are", List.of(Choice.values()))) {
             case NONE -> null;
@@ -54,8 +54,11 @@ final class Tips {
             case FRESH -> trailAmong(List.of(childOf(locked)), locked);
         };
         Nullify said = honest.vote().statement();
-        Signed<Nullify> lie = liar.sign(new Nullify(said.epoch(), said.view(), said.lock(), trail == null ? null : trail.tip()));
-        return lie == null ? honest : new Nullified(lie, lock, trail == null || trail.steps().isEmpty() ? null : trail);
+        Signed<Nullify> lie =
+                liar.sign(new Nullify(said.epoch(), said.view(), said.lock(), trail == null ? null : trail.tip()));
+        return lie == null
+                ? honest
+                : new Nullified(lie, lock, trail == null || trail.steps().isEmpty() ? null : trail);
     }
 
     /// Accomplices with one lock make the same block, and so give it the support of two.
