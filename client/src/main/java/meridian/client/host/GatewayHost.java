@@ -6,14 +6,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
-import meridian.transport.network.NetworkThreads;
 
-/// The threads and caches that the gateways of one process share. Make one, and [#open] each bank's gateway on it.
+/// The threads, connections and caches that the gateways of one process share. Make one, and [#open] each bank's
+/// gateway on it.
 public final class GatewayHost implements AutoCloseable {
     private static final int SIGNING_THREADS = 3;
 
     private final RocksResources resources = new RocksResources();
-    private final NetworkThreads threads = new NetworkThreads();
+    private final Groups groups = new Groups();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
     private final ExecutorService signers = Executors.newFixedThreadPool(
             SIGNING_THREADS, Thread.ofPlatform().name("signer-", 1).daemon().factory());
@@ -23,7 +23,7 @@ public final class GatewayHost implements AutoCloseable {
     ///
     /// @throws meridian.transport.process.StartupException if its data folder is in use, unusable or someone else's
     public HostedGateway open(GatewayConfig config) {
-        var gateway = new HostedGateway(config, resources, threads, signatures, signers);
+        var gateway = new HostedGateway(config, resources, groups, signatures, signers);
         synchronized (gateways) {
             gateways.add(gateway);
         }
@@ -37,7 +37,7 @@ public final class GatewayHost implements AutoCloseable {
             gateways.forEach(HostedGateway::close);
         }
         signers.close();
-        threads.close();
+        groups.close();
         resources.close();
     }
 }

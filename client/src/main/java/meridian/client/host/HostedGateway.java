@@ -24,10 +24,9 @@ import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
 import meridian.protocol.roster.Roster;
 import meridian.transport.loop.SocketLoop;
-import meridian.transport.network.NetworkThreads;
 import meridian.transport.network.TlsNetwork;
 
-/// A [Gateway] with its thread, its connections and its data folder. A failure stops the gateway, never the process
+/// A [Gateway] with its loop, its connections and its data folder. A failure stops the gateway, never the process
 /// that embeds it.
 public final class HostedGateway implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(HostedGateway.class.getName());
@@ -45,19 +44,15 @@ public final class HostedGateway implements AutoCloseable {
     private boolean closed;
 
     HostedGateway(
-            GatewayConfig config,
-            RocksResources resources,
-            NetworkThreads threads,
-            SignatureScheme scheme,
-            Executor signers) {
+            GatewayConfig config, RocksResources resources, Groups groups, SignatureScheme scheme, Executor signers) {
         var genesis = config.genesis();
         int bank = config.bank();
         data = config.data();
         store = RocksStore.open(resources, config.data(), genesis.hash(), bank);
-        loop = new SocketLoop("gateway-" + bank, this::crashed);
-        NetworkThreads lanes = threads.withUrgentLanesOn(loop);
+        Groups.Place place = groups.join("gateway-" + bank, this::crashed);
+        loop = place.loop();
         Roster roster = newer(store.roster(genesis), config.roster(), genesis.roster());
-        connect = (key, current) -> TlsNetwork.forGateway(lanes, genesis.hash(), bank, key, current);
+        connect = (key, current) -> TlsNetwork.forGateway(place.lanes(), genesis.hash(), bank, key, current);
         gatewayKey = config.gatewayKey().key();
         network = connect.apply(config.gatewayKey(), roster);
         var environment = new Environment(

@@ -1,44 +1,54 @@
 package meridian.transport.loop;
 
 import io.netty.channel.EventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import meridian.protocol.port.Loop;
 import meridian.transport.io.IoThreads;
 
-/// A loop on a socket thread of its own. Connections that live on [#thread] send and deliver without waking another
-/// thread, which in a virtual machine can take milliseconds. The price is that a long task holds them up too.
+/// A loop on a [SocketThread], or on a thread of its own while that is crowded.
 ///
-/// The sockets get their turn when the mailbox is empty, and before any timer. So work that goes on and on should
-/// continue from a timer.
-public final class SocketLoop implements Loop, AutoCloseable {
-    private final IoThreads owner;
-    private final EventLoop thread;
+/// The sockets get their turn when the mailbox is empty, and before any timer. So after a pause, a timeout does not
+/// overtake the message that makes it needless, and work that goes on and on should continue from a timer.
+public final class SocketLoop implements RunningLoop {
+    /// After this long, other loops and waiting frames get the thread.
+    private static final long TURN_NANOS = 500_000;
+
+    private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnPlanned = new AtomicBoolean();
+    private final ReentrantLock inTurn = new ReentrantLock();
+    private final AtomicLong busyNanos = new AtomicLong();
+    private final Runnable turn = this::turn;
+    private final EventLoop shared;
+    private final IoThreads own;
     private final Consumer<Throwable> onFailure;
+    private volatile EventLoop thread;
     private volatile boolean ended;
+    private long reviewedBusyNanos;
 
-    /// The loop ends at its first uncaught exception, and hands that to `onFailure`.
-    public SocketLoop(String name, Consumer<Throwable> onFailure) {
-        owner = new IoThreads(name, 1);
-        thread = owner.next();
+    SocketLoop(String name, EventLoop shared, Consumer<Throwable> onFailure) {
+        this.shared = shared;
         this.onFailure = onFailure;
-    }
-
-    public EventLoop thread() {
-        return thread;
+        own = new IoThreads(name, 1);
+        thread = shared;
     }
 
     @Override
     public void post(Runnable task) {
         if (ended) return;
-        IoThreads.execute(thread, () -> run(task));
+        mailbox.add(task);
+        planTurn();
     }
 
     @Override
     public void after(long delayNanos, Runnable task) {
         try {
-            var _ = thread.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+            var _ = thread.schedule(() -> post(task), delayNanos, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException _) {
             // The loop is closed, and drops its timers.
         }
@@ -54,21 +64,69 @@ public final class SocketLoop implements Loop, AutoCloseable {
         return System.currentTimeMillis();
     }
 
-    private void run(Runnable task) {
-        if (ended) return;
+    @Override
+    public long busyNanos() {
+        return busyNanos.get();
+    }
+
+    long takeRecentBusyNanos() {
+        long recentNanos = busyNanos() - reviewedBusyNanos;
+        reviewedBusyNanos += recentNanos;
+        return recentNanos;
+    }
+
+    boolean isAway() {
+        return !thread.equals(shared);
+    }
+
+    void setAway(boolean away) {
+        thread = away ? own.next() : shared;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    private void planTurn() {
+        if (!turnPlanned.get() && turnPlanned.compareAndSet(false, true)) IoThreads.execute(thread, turn);
+    }
+
+    private void turn() {
+        long startNanos = System.nanoTime();
+        long spentNanos = 0;
+        inTurn.lock();
         try {
-            task.run();
+            for (Runnable task; !ended && spentNanos < TURN_NANOS && (task = mailbox.poll()) != null; ) {
+                task.run();
+                spentNanos = System.nanoTime() - startNanos;
+            }
         } catch (RuntimeException | Error failure) {
             ended = true;
             onFailure.accept(failure);
+        } finally {
+            inTurn.unlock();
         }
+        busyNanos.addAndGet(spentNanos);
+        // A post either sees this and plans a turn, or came before it and is seen here.
+        turnPlanned.set(false);
+        if (!ended && !mailbox.isEmpty()) planTurn();
     }
 
-    /// Drops what is waiting, closes the thread's connections, and returns once the task in progress has ended. No
-    /// task of this loop may call it.
+    @Override
+    public void stop() {
+        ended = true;
+    }
+
+    /// No task of this loop may call it.
     @Override
     public void close() {
-        ended = true;
-        owner.close();
+        stop();
+        inTurn.lock();
+        try {
+            mailbox.clear();
+        } finally {
+            inTurn.unlock();
+        }
+        own.close();
     }
 }

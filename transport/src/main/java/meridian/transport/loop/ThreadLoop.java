@@ -7,14 +7,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import meridian.protocol.port.Loop;
 import meridian.transport.process.Fatal;
 
 /// A loop on a thread of its own. It sleeps when it has nothing to do, and a post wakes it only if it is asleep.
 ///
 /// A timer that falls due joins the back of the mailbox. So after a pause, a timeout never overtakes the waiting
 /// message that would have made it needless, and a full mailbox cannot starve the timers.
-public final class ThreadLoop implements Loop, AutoCloseable {
+public final class ThreadLoop implements RunningLoop {
     /// Keeps deadlines comparable by subtraction.
     private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
 
@@ -69,7 +68,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         return System.currentTimeMillis();
     }
 
-    /// The time spent in tasks so far. Its rate of growth says how close the loop is to saturation.
+    @Override
     public long busyNanos() {
         return busyNanos.get();
     }
@@ -111,13 +110,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         return Thread.currentThread().equals(thread);
     }
 
-    /// Drops what is waiting, without waiting for the task in progress.
+    @Override
     public void stop() {
         closed = true;
         LockSupport.unpark(thread);
     }
 
-    /// Drops what is waiting, and returns once the task in progress has ended.
     @Override
     public void close() {
         stop();

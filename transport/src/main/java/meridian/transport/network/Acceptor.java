@@ -110,7 +110,8 @@ final class Acceptor implements AutoCloseable {
             if (!channel.isOpen()) return 0;
             IoThreads.execute(channel.eventLoop(), () -> {
                 if (!channel.isOpen()) return;
-                Connection.accept(endpoint, channel, preamble, callers.owner(preamble.lane(), channel, this::leave));
+                Connection.accept(
+                        endpoint, channel, preamble, () -> callers.owner(preamble.lane(), channel, this::leave));
                 channel.pipeline().remove(this); // This passes on the bytes that came behind the preamble.
                 channel.config().setAutoRead(true);
             });

@@ -14,7 +14,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
 import org.jspecify.annotations.Nullable;
 
-/// The peers that have dialled in, and the bound on how many connections each may hold. Thread-safe.
+/// The peers that have dialled in, and the bound on how many streams each may hold. Thread-safe.
 final class Callers {
     private static final System.Logger LOG = System.getLogger(Callers.class.getName());
     private static final int SESSIONS_PER_BANK = 8;
@@ -29,7 +29,7 @@ final class Callers {
     private final Endpoint endpoint;
     private final Function<Peer.Node, RemoteNode> remoteNodes;
     private final Map<Peer.Gateway, RemoteGateway> gateways = new ConcurrentHashMap<>();
-    private final Map<NodeLane, Deque<Connection>> nodes = new HashMap<>();
+    private final Map<NodeLane, Deque<Stream>> nodes = new HashMap<>();
     private final AtomicLong refusals = new AtomicLong();
     private long nextLogNanos = System.nanoTime();
 
@@ -47,26 +47,26 @@ final class Callers {
         return refusals.get();
     }
 
-    Connection.Owner owner(Lane lane, Channel channel, Runnable onAuthenticated) {
-        return new Connection.Owner() {
+    Stream.Owner owner(Lane lane, Channel channel, Runnable onAuthenticated) {
+        return new Stream.Owner() {
             private @Nullable Peer peer;
 
             @Override
-            public void opened(Connection connection, Hello hello) {
+            public void opened(Stream stream, Hello hello) {
                 switch (hello.sender()) {
-                    case Peer.Node node -> addNode(new NodeLane(node, lane), connection, hello.session());
-                    case Peer.Gateway gateway -> addGateway(gateway, lane, connection, channel);
+                    case Peer.Node node -> addNode(new NodeLane(node, lane), stream, hello.session());
+                    case Peer.Gateway gateway -> addGateway(gateway, lane, stream, channel);
                 }
                 peer = hello.sender();
                 onAuthenticated.run();
             }
 
             @Override
-            public void closed(Connection connection, String reason) {
+            public void closed(Stream stream, String reason) {
                 switch (peer) {
                     case null -> turnedAway(channel, reason);
-                    case Peer.Node node -> removeNode(new NodeLane(node, lane), connection);
-                    case Peer.Gateway gateway -> removeGateway(gateway, lane, connection);
+                    case Peer.Node node -> removeNode(new NodeLane(node, lane), stream);
+                    case Peer.Gateway gateway -> removeGateway(gateway, lane, stream);
                 }
                 if (peer != null && (reason.startsWith("malformed") || reason.startsWith("greedy")))
                     warn("cut off " + endpoint.directory().nameOf(peer) + ": " + reason);
@@ -74,34 +74,34 @@ final class Callers {
         };
     }
 
-    private synchronized void addNode(NodeLane key, Connection connection, long session) {
-        connection.welcome();
-        Deque<Connection> held = nodes.computeIfAbsent(key, _ -> new ArrayDeque<>());
-        held.add(connection);
+    private synchronized void addNode(NodeLane key, Stream stream, long session) {
+        stream.welcome();
+        Deque<Stream> held = nodes.computeIfAbsent(key, _ -> new ArrayDeque<>());
+        held.add(stream);
         if (held.size() > CONNECTIONS_PER_NODE_LANE) held.remove().close("replaced: the node dialled again");
         remoteNodes.apply(key.node).dialledIn(session);
     }
 
-    private synchronized void removeNode(NodeLane key, Connection connection) {
-        Deque<Connection> held = nodes.get(key);
-        if (held != null && held.remove(connection) && held.isEmpty()) nodes.remove(key);
+    private synchronized void removeNode(NodeLane key, Stream stream) {
+        Deque<Stream> held = nodes.get(key);
+        if (held != null && held.remove(stream) && held.isEmpty()) nodes.remove(key);
     }
 
     /// The receiver is told under the lock, so that it hears of one gateway's comings and goings in order.
-    private synchronized void addGateway(Peer.Gateway peer, Lane lane, Connection connection, Channel channel) {
+    private synchronized void addGateway(Peer.Gateway peer, Lane lane, Stream stream, Channel channel) {
         if (!gateways.containsKey(peer) && sessionsOf(peer.bank()) >= SESSIONS_PER_BANK) {
             throw new Refusal(
                     "too_many_gateways",
                     endpoint.directory().roster().bank(peer.bank()).name() + " has " + SESSIONS_PER_BANK + " already");
         }
-        connection.welcome();
-        gateways.computeIfAbsent(peer, _ -> new RemoteGateway(endpoint)).attach(lane, connection, channel.eventLoop());
+        stream.welcome();
+        gateways.computeIfAbsent(peer, _ -> new RemoteGateway(endpoint)).attach(lane, stream, channel.eventLoop());
         if (lane == Lane.VOTES) endpoint.receiver().connected(peer);
     }
 
-    private synchronized void removeGateway(Peer.Gateway peer, Lane lane, Connection connection) {
+    private synchronized void removeGateway(Peer.Gateway peer, Lane lane, Stream stream) {
         RemoteGateway gateway = gateways.get(peer);
-        if (gateway == null || !gateway.detach(lane, connection)) return;
+        if (gateway == null || !gateway.detach(lane, stream)) return;
         if (gateway.isGone()) gateways.remove(peer);
         if (lane == Lane.VOTES && endpoint.isRunning()) endpoint.receiver().disconnected(peer);
     }

@@ -18,23 +18,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import meridian.protocol.chain.Limits;
-import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
-import meridian.protocol.flow.TokenBucket;
-import meridian.protocol.message.Lane;
-import meridian.protocol.message.Message;
-import meridian.protocol.message.Messages;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.transport.io.IoThreads;
 import meridian.transport.process.Fatal;
 import org.jspecify.annotations.Nullable;
 
-/// One TLS connection: the exchange of hellos, then frames, and the pings that show whether it is still alive.
-/// Confined to its channel's thread, apart from [#close].
+/// One TLS connection: the first exchange of hellos, then its [Streams]' frames, and the pings that show whether it is
+/// still alive. Confined to its channel's thread, apart from [#close] and [#drop].
 final class Connection extends ByteToMessageDecoder {
+    static final String HUNG_UP = "closed: the peer hung up";
+
     private static final System.Logger LOG = System.getLogger(Connection.class.getName());
 
     /// Silence is counted in ticks and not in time, so that a pause of our own is not held against the peer.
@@ -48,66 +46,43 @@ final class Connection extends ByteToMessageDecoder {
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
     private static final int GATEWAY_MESSAGE_BYTES = 4 * Limits.BATCH_BYTES;
 
-    /// A connection that holds less is not charged, so ordinary traffic takes no lock.
-    private static final int FREE_BUFFER_BYTES = 64 << 10;
-
     /// Charged on top of a message's size, so that small messages are bounded by count.
     private static final int MESSAGE_COST_BYTES = 1024;
 
-    /// What a connection reports to whoever made it, always on the channel's thread.
-    interface Owner {
-        /// Both hellos have passed their checks. It may still throw a [Refusal].
-        void opened(Connection connection, Hello hello);
-
-        /// Called once, also if it never opened.
-        void closed(Connection connection, String reason);
-
-        default void invited(Lane lane) {}
-    }
-
-    /// Who is at the other end.
-    record Remote(Hello hello, PublicKey key) {}
-
     private final Handshake handshake;
-    private final Endpoint endpoint;
     private final Channel channel;
-    private final Traffic traffic;
-    private final Owner owner;
     private final SslHandler tls;
-
-    private volatile @Nullable Remote remote;
+    private final Streams streams;
     private volatile @Nullable String closeReason;
     private volatile @Nullable Future<?> ticker;
-    private @Nullable TokenBucket readingRate;
-    private Runnable onWritable = () -> {};
+    private @Nullable PublicKey peerKey;
     private int silentTicks;
+    private int writing;
+    private boolean greeted;
     private boolean wrote;
+    private boolean flushPlanned;
     private boolean answered;
     private boolean moving;
-    private long unsentBytes;
-    private long chargedBytes;
 
-    private Connection(Handshake handshake, Channel channel, Owner owner) {
+    private Connection(Handshake handshake, Channel channel, Supplier<Stream.Owner> owners) {
         this.handshake = handshake;
-        this.endpoint = handshake.endpoint();
         this.channel = channel;
-        this.traffic = endpoint.traffic(handshake.lane());
-        this.owner = owner;
-        this.tls = endpoint.tls().newHandler(channel, handshake.dialled());
+        this.tls = handshake.endpoint().tls().newHandler(channel, handshake.dialled());
+        this.streams = new Streams(this, handshake, owners);
     }
 
     /// Starts on a connected channel, from the channel's thread.
     @SuppressWarnings("FutureReturnValueIgnored")
-    static Connection dial(Handshake handshake, Channel channel, Owner owner) {
+    static Stream dial(Handshake handshake, Channel channel, Stream.Owner owner) {
         channel.writeAndFlush(Unpooled.wrappedBuffer(handshake.preamble().encoded()));
-        var connection = new Connection(handshake, channel, owner);
+        var connection = new Connection(handshake, channel, () -> owner);
         connection.start();
-        return connection;
+        return connection.streams.first();
     }
 
     /// Starts on a channel whose preamble has been read, from the channel's thread.
-    static void accept(Endpoint endpoint, Channel channel, Preamble preamble, Owner owner) {
-        new Connection(Handshake.answering(endpoint, preamble), channel, owner).start();
+    static void accept(Endpoint endpoint, Channel channel, Preamble preamble, Supplier<Stream.Owner> owners) {
+        new Connection(Handshake.answering(endpoint, preamble), channel, owners).start();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -115,8 +90,13 @@ final class Connection extends ByteToMessageDecoder {
         startTicking();
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
         channel.pipeline().addLast(tls, this);
-        endpoint.track(this);
+        streams.start();
         channel.closeFuture().addListener(_ -> execute(this::ended));
+    }
+
+    /// Adds another gateway's stream to a connection that was dialled and has opened.
+    Stream join(Handshake joining, Stream.Owner owner) {
+        return streams.join(joining, owner, Objects.requireNonNull(peerKey));
     }
 
     /// Whether the other end got as far as a TLS handshake.
@@ -124,28 +104,42 @@ final class Connection extends ByteToMessageDecoder {
         return answered;
     }
 
-    /// Null until the hellos have been checked.
-    @Nullable
-    Remote remote() {
-        return remote;
+    boolean isOpen() {
+        return closeReason == null && channel.isActive();
     }
 
     boolean isWritable() {
         return channel.isWritable();
     }
 
-    void onWritable(Runnable action) {
-        onWritable = action;
+    /// What is half read or not yet sent. Only while it is open: a closed channel is endlessly far from writable.
+    long bufferedBytesPerStream() {
+        return (channel.bytesBeforeWritable() + actualReadableBytes()) / streams.count();
+    }
+
+    void write(int stream, ByteBuffer frame) {
+        if (stream != writing) write(Frames.switchTo(stream));
+        writing = stream;
+        write(frame);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise sends its failure to exceptionCaught.
-    void write(ByteBuffer frame) {
+    private void write(ByteBuffer frame) {
         wrote = true;
         channel.write(Unpooled.wrappedBuffer(frame.array(), frame.arrayOffset(), frame.limit()), channel.voidPromise());
     }
 
+    /// Several streams' frames leave as one record, once the thread has done what is already waiting.
     void flush() {
-        channel.flush();
+        if (streams.count() == 1) {
+            channel.flush();
+        } else if (!flushPlanned) {
+            flushPlanned = true;
+            execute(() -> {
+                flushPlanned = false;
+                channel.flush();
+            });
+        }
     }
 
     /// May be called from any thread. The first reason given is the one that is reported.
@@ -154,17 +148,21 @@ final class Connection extends ByteToMessageDecoder {
         IoThreads.hangUp(channel);
     }
 
+    /// Ends one stream. May be called from any thread.
+    void drop(Stream stream, String reason) {
+        if (streams.isOnly(stream)) close(reason);
+        else execute(() -> streams.end(stream, reason));
+    }
+
     private void execute(Runnable task) {
         IoThreads.execute(channel.eventLoop(), task);
     }
 
     private void ended() {
         stopTicking();
-        endpoint.forget(this);
-        String reason = Objects.requireNonNullElse(closeReason, "closed: the peer hung up");
+        String reason = Objects.requireNonNullElse(closeReason, HUNG_UP);
         closeReason = reason; // Nothing that is still buffered may be decoded now.
-        chargeBuffers();
-        owner.closed(this, reason);
+        streams.endAll(reason);
     }
 
     private void startTicking() {
@@ -178,7 +176,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void tick() {
-        if (remote == null) {
+        if (!greeted) {
             if (++silentTicks > HANDSHAKE_TICKS) close("silent: the peer did not finish the handshake");
             return;
         }
@@ -212,64 +210,78 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-        if (remote != null) silentTicks = 0; // Any byte counts: a large frame may take long on a slow link.
+        if (greeted) silentTicks = 0; // Any byte counts: a large frame may take long on a slow link.
         super.channelRead(context, bytes);
-        if (readingRate != null && channel.config().isAutoRead()) paceReading(readingRate);
+        if (greeted && channel.config().isAutoRead()) paceReading();
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
-            throws SSLException, CertificateException {
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws CertificateException {
         if (closeReason != null) in.skipBytes(in.readableBytes());
         if (in.readableBytes() < Frames.HEADER_BYTES) return;
         if (moving) throw new Refusal("malformed_frame", "the caller did not wait for an answer to its hello");
-        Remote from = remote;
         int header = in.getInt(in.readerIndex());
-        if (header > maxPayloadBytes(from)) {
+        if (header > maxPayloadBytes()) {
             throw new Refusal("malformed_frame", "a length of " + header + " is over the limit");
         }
         int length = Math.max(header, 0);
         if (in.readableBytes() < Frames.HEADER_BYTES + length) return;
         ByteBuffer payload = in.nioBuffer(in.readerIndex() + Frames.HEADER_BYTES, length);
         in.skipBytes(Frames.HEADER_BYTES + length);
-        if (readingRate != null) readingRate.take(MESSAGE_COST_BYTES + length, System.nanoTime());
-        if (from == null) greet(payload);
-        else if (header > 0) deliver(from, payload);
-        else if (header != Frames.PING) owner.invited(Frames.invitedLane(header));
+        if (greeted) {
+            streams.chargeReading(MESSAGE_COST_BYTES + length);
+            streams.receive(header, payload);
+        } else {
+            greet(payload);
+        }
     }
 
-    private static int maxPayloadBytes(@Nullable Remote from) {
-        if (from == null) return Hello.MAX_BYTES;
-        return from.hello.sender() instanceof Peer.Gateway ? GATEWAY_MESSAGE_BYTES : Limits.MESSAGE_BYTES;
+    private int maxPayloadBytes() {
+        if (!greeted) return Hello.MAX_BYTES;
+        return handshake.fromGateway() && !handshake.dialled() ? GATEWAY_MESSAGE_BYTES : Limits.MESSAGE_BYTES;
     }
 
-    private PublicKey peerKey() throws SSLException, CertificateException {
-        return Endorsement.identityOf(
-                (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    /// The identity that the other end's certificate names.
+    PublicKey peerKey() throws CertificateException {
+        if (peerKey == null) peerKey = Endorsement.identityOf(peerCertificate());
+        return peerKey;
     }
 
-    private void greet(ByteBuffer payload) throws SSLException, CertificateException {
-        var peer = new Remote(new Reader(payload).whole(Hello::read), peerKey());
-        handshake.check(peer.hello, peer.key);
+    /// The identity that has signed the other end's TLS key in this proof.
+    PublicKey endorser(byte[] proof) throws CertificateException {
+        return Endorsement.identityOf(proof, peerCertificate());
+    }
+
+    private X509Certificate peerCertificate() throws CertificateException {
+        try {
+            return (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+        } catch (SSLException e) {
+            throw new CertificateException(e.getMessage(), e);
+        }
+    }
+
+    private void greet(ByteBuffer payload) throws CertificateException {
+        var peer = new Stream.Remote(new Reader(payload).whole(Hello::read), peerKey());
+        handshake.check(peer.hello(), peer.key());
         if (handshake.dialled()) open(peer);
         else leaveLobby(peer);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close.
-    private void leaveLobby(Remote caller) {
+    private void leaveLobby(Stream.Remote caller) {
         moving = true;
         stopTicking();
         channel.config().setAutoRead(false);
-        EventLoop thread = endpoint.threadFor(caller.hello.sender(), handshake.lane());
+        EventLoop thread = handshake.endpoint().threadFor(caller.hello().sender(), handshake.lane());
         channel.deregister()
                 .addListener(_ -> thread.register(channel).addListener(moved -> {
                     // The caller may hang up while its connection is between the two threads.
                     if (moved.isSuccess() && channel.isOpen()) arrive(caller);
-                    else close("closed: the peer hung up");
+                    else close(HUNG_UP);
                 }));
     }
 
-    private void arrive(Remote caller) {
+    private void arrive(Stream.Remote caller) {
         moving = false;
         startTicking();
         try {
@@ -280,62 +292,24 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
-    private void open(Remote peer) {
+    private void open(Stream.Remote peer) {
         silentTicks = 0;
-        remote = peer;
-        // The directory may have changed since the check, before this connection could be found by its key.
-        handshake.check(peer.hello, peer.key);
-        readingRate = endpoint.readingRate(peer.hello.sender(), handshake.lane());
-        owner.opened(this, peer.hello);
-    }
-
-    /// Answers the hello of a peer that dialled in. It must be the first thing written.
-    void welcome() {
-        send(Frames.of(handshake.ownHello()));
-    }
-
-    /// The outbox holds this much for the peer.
-    void unsent(long bytes) {
-        unsentBytes = bytes;
-        chargeBuffers();
-    }
-
-    private void chargeBuffers() {
-        Remote peer = remote;
-        // A closed channel says that it is endlessly far from writable.
-        boolean isClosed = closeReason != null || !channel.isActive();
-        long heldBytes = isClosed ? 0 : unsentBytes + channel.bytesBeforeWritable() + actualReadableBytes();
-        long bytes = heldBytes < FREE_BUFFER_BYTES ? 0 : heldBytes;
-        if (peer == null || bytes == chargedBytes) return;
-        if (chargedBytes == 0 && !endpoint.directory().isOneOfMany(peer.hello.sender())) return;
-        chargedBytes = bytes;
-        endpoint.buffered(peer.hello.sender(), this, bytes);
-    }
-
-    private void deliver(Remote from, ByteBuffer payload) {
-        int bytes = payload.remaining();
-        traffic.receivedMessages.increment();
-        traffic.receivedBytes.add(Frames.HEADER_BYTES + bytes);
-        if (!endpoint.receiver().wants(from.hello.sender(), handshake.lane())) return;
-        Message message = Messages.decode(payload);
-        if (message.lane() != handshake.lane()) throw new Refusal("malformed_message", "it belongs on another lane");
-        endpoint.receiver().receive(from.hello.sender(), message);
+        greeted = true;
+        streams.first().open(peer);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void paceReading(TokenBucket rate) {
-        long pauseNanos = closeReason == null ? rate.nanosUntilTokens(System.nanoTime()) : 0;
+    private void paceReading() {
+        long pauseNanos = closeReason == null ? streams.nanosUntilReading() : 0;
         channel.config().setAutoRead(pauseNanos == 0);
-        if (pauseNanos > 0) channel.eventLoop().schedule(() -> paceReading(rate), pauseNanos, TimeUnit.NANOSECONDS);
+        if (pauseNanos > 0) channel.eventLoop().schedule(this::paceReading, pauseNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes(); // The inherited version would also read on while reading is paused.
-        chargeBuffers();
-        Remote from = remote;
-        if (from == null || !channel.config().isAutoRead()) return;
-        if (!endpoint.receiver().isUrgent(from.hello.sender(), handshake.lane())) readLater();
+        streams.chargeBuffers();
+        if (greeted && channel.config().isAutoRead() && !streams.isUrgent()) readLater();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -346,7 +320,7 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (channel.isWritable()) onWritable.run();
+        if (channel.isWritable()) streams.writable();
     }
 
     @Override
@@ -354,15 +328,14 @@ final class Connection extends ByteToMessageDecoder {
         Throwable cause =
                 failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof Error) Fatal.stop(Thread.currentThread(), cause);
-        if (cause instanceof Refusal refusal && !handshake.dialled() && closeReason == null && !wrote) {
-            send(Frames.of(handshake.ownHello().refusing(refusal.code())));
-        }
+        if (cause instanceof Refusal refusal && closeReason == null)
+            streams.first().refuse(refusal);
         close(describe(cause));
     }
 
     private static String describe(Throwable cause) {
         return switch (cause) {
-            case Refusal _ -> String.valueOf(cause.getMessage());
+            case Refusal refusal -> refusal.reason();
             case MalformedException _ -> "malformed_message: " + cause.getMessage();
             case SSLException _, CertificateException _ -> "tls_failed: " + cause.getMessage();
             case RuntimeException _ -> {

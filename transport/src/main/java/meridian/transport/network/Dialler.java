@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.roster.Address;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// Keeps one lane to one node connected, from its first use until the node is forgotten. Its state is confined to its
 /// outbox's thread.
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close.
-final class Dialler implements Connection.Owner {
+final class Dialler implements Stream.Owner, SharedConnections.Waiter {
     /// The kernel would repeat an unanswered SYN after 1, 3, 7 and 15 s. Starting over keeps that at one second.
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
@@ -38,11 +39,16 @@ final class Dialler implements Connection.Owner {
     private final RemoteNode node;
     private final Lane lane;
     private final Outbox outbox;
+    private final SharedConnections shared;
     private final Backoff backoff = new Backoff();
     private final TokenBucket hurries = new TokenBucket(HURRIES_PER_SECOND, HURRY_BURST, System.nanoTime());
 
     private State state = State.IDLE;
-    private @Nullable Connection connection;
+    private @Nullable Stream stream;
+
+    /// While others may be waiting for its attempt.
+    private SharedConnections.@Nullable Route dialled;
+
     private long attempts;
     private long openedNanos;
     private boolean retryAtOnce;
@@ -52,6 +58,7 @@ final class Dialler implements Connection.Owner {
         this.node = node;
         this.lane = lane;
         this.outbox = new Outbox(endpoint.threadFor(node.peer(), lane), lane, endpoint.traffic(lane), this::dialIfIdle);
+        this.shared = endpoint.threads().sharedOn(outbox.thread());
     }
 
     void send(ByteBuffer frame) {
@@ -75,7 +82,7 @@ final class Dialler implements Connection.Owner {
     /// The node has shown itself in this session, so a connection to an earlier one is dead, reset or not.
     void dropUnless(long session) {
         execute(() -> {
-            Connection.Remote remote = connection == null ? null : connection.remote();
+            Stream.Remote remote = stream == null ? null : stream.remote();
             if (remote != null && remote.hello().session() != session) redial("restarted: the peer has restarted");
         });
     }
@@ -89,9 +96,9 @@ final class Dialler implements Connection.Owner {
     }
 
     private void redial(String reason) {
-        if (connection == null) return;
+        if (stream == null) return;
         retryAtOnce = retryAtOnce || mayHurry();
-        connection.close(reason);
+        stream.close(reason);
     }
 
     private void dialIfIdle() {
@@ -123,9 +130,22 @@ final class Dialler implements Connection.Owner {
     }
 
     private void connect(InetSocketAddress address) {
+        var route = new SharedConnections.Route(endpoint.ledger(), node.peer(), address, lane);
+        Connection open = shared.openTo(route);
+        if (open != null) stream = open.join(handshake(), this);
+        else if (shared.dialOrWait(route, this)) connectAnew(route);
+    }
+
+    @Override
+    public void tryAgain() {
+        execute(this::dial);
+    }
+
+    private void connectAnew(SharedConnections.Route route) {
+        dialled = route;
         ChannelFuture attempt = IoThreads.dialler(outbox.thread(), _ -> {})
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .connect(address);
+                .connect(route.address());
         attempt.addListener(_ -> execute(() -> {
             if (attempt.isSuccess()) begin(attempt.channel());
             else unreachable(String.valueOf(attempt.cause().getMessage()));
@@ -133,11 +153,23 @@ final class Dialler implements Connection.Owner {
     }
 
     private void begin(Channel channel) {
-        connection = Connection.dial(Handshake.dialling(endpoint, node.peer(), lane), channel, this);
+        stream = Connection.dial(handshake(), channel, this);
+    }
+
+    private Handshake handshake() {
+        return Handshake.dialling(endpoint, node.peer(), lane);
+    }
+
+    /// Tells those who wait for this attempt how it ended.
+    private void report(Consumer<SharedConnections.Route> outcome) {
+        SharedConnections.Route route = dialled;
+        dialled = null;
+        if (route != null) outcome.accept(route);
     }
 
     @Override
-    public void opened(Connection opened, Hello hello) {
+    public void opened(Stream opened, Hello hello) {
+        report(route -> shared.opened(route, opened.connection()));
         state = State.OPEN;
         openedNanos = System.nanoTime();
         retryAtOnce = false;
@@ -146,9 +178,9 @@ final class Dialler implements Connection.Owner {
         hangUpWhenForgotten(opened);
     }
 
-    private void hangUpWhenForgotten(Connection opened) {
+    private void hangUpWhenForgotten(Stream opened) {
         Runnable check = () -> {
-            if (!opened.equals(connection)) return;
+            if (!opened.equals(stream)) return;
             if (node.isForgotten() && !outbox.hasFrames()) hangUp(opened);
             else hangUpWhenForgotten(opened);
         };
@@ -156,7 +188,7 @@ final class Dialler implements Connection.Owner {
     }
 
     /// The receiver is not told, because the next message opens the lane again.
-    private void hangUp(Connection opened) {
+    private void hangUp(Stream opened) {
         state = State.HANGING_UP;
         outbox.keepForNextConnection();
         opened.close("closed: it is not in use");
@@ -168,21 +200,28 @@ final class Dialler implements Connection.Owner {
     }
 
     @Override
-    public void closed(Connection closed, String reason) {
-        connection = null;
-        if (state != State.HANGING_UP) {
-            long openNanos = state == State.OPEN ? System.nanoTime() - openedNanos : 0;
-            failed(
-                    reason,
-                    closed.wasAnswered() ? backoff.afterHandshake(openNanos) : backoff.afterNoAnswer(node.isUrgent()));
-            return;
+    public void closed(Stream closed, String reason) {
+        stream = null;
+        if (!closed.connection().wasAnswered()) {
+            unanswered(reason);
+        } else if (state != State.HANGING_UP) {
+            report(shared::refused);
+            failed(reason, backoff.afterHandshake(state == State.OPEN ? System.nanoTime() - openedNanos : 0));
+        } else {
+            state = State.IDLE;
+            if (outbox.hasFrames()) dial();
         }
-        state = State.IDLE;
-        if (outbox.hasFrames()) dial();
     }
 
     private void unreachable(String detail) {
-        failed("unreachable: " + detail, backoff.afterNoAnswer(node.isUrgent()));
+        unanswered("unreachable: " + detail);
+    }
+
+    @Override
+    public void unanswered(String reason) {
+        if (endpoint.isRunning()) report(route -> shared.unanswered(route, reason));
+        else report(shared::refused);
+        failed(reason, backoff.afterNoAnswer(node.isUrgent()));
     }
 
     private void failed(String reason, long pauseMillis) {

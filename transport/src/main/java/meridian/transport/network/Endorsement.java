@@ -74,7 +74,16 @@ record Endorsement(byte[] tlsKey) implements Signable {
         byte[] extension = certificate.getExtensionValue(EXTENSION);
         if (extension == null) throw new CertificateException("the certificate names no identity key");
         try {
-            var in = new Reader(ASN1OctetString.getInstance(extension).getOctets());
+            return identityOf(ASN1OctetString.getInstance(extension).getOctets(), certificate);
+        } catch (IllegalArgumentException e) {
+            throw new CertificateException("the certificate's endorsement is malformed", e);
+        }
+    }
+
+    /// The identity that has signed this certificate's key, by a [#proof] that came in it or after it.
+    static PublicKey identityOf(byte[] proof, X509Certificate certificate) throws CertificateException {
+        try {
+            var in = new Reader(proof);
             PublicKey identity = PublicKey.read(in);
             var endorsement = new Endorsement(certificate.getPublicKey().getEncoded());
             if (DOMAIN.verify(identity, endorsement, in.whole(Signature::read))) return identity;
@@ -86,11 +95,15 @@ record Endorsement(byte[] tlsKey) implements Signable {
         throw new CertificateException("the identity key has not signed the certificate's key");
     }
 
-    private static TBSCertificate body(byte[] tlsKey, Signer identity) {
-        byte[] proof = new Writer()
+    static byte[] proof(byte[] tlsKey, Signer identity) {
+        return new Writer()
                 .put(identity.key())
                 .put(DOMAIN.sign(identity, new Endorsement(tlsKey)))
                 .toBytes();
+    }
+
+    private static TBSCertificate body(byte[] tlsKey, Signer identity) {
+        byte[] proof = proof(tlsKey, identity);
         var name = new X500Name("CN=meridian");
         var body = new V3TBSCertificateGenerator();
         body.setSerialNumber(new ASN1Integer(1));

@@ -28,8 +28,8 @@ final class Endpoint {
     private final NetworkThreads threads;
     private final List<Traffic> traffic =
             Arrays.stream(Lane.values()).map(_ -> new Traffic()).toList();
-    private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-    private final Commons<Peer, Connection> buffers = new Commons<>(SHARED_BUFFER_BYTES, this::evict);
+    private final Set<Stream> streams = ConcurrentHashMap.newKeySet();
+    private final Commons<Peer, Stream> buffers = new Commons<>(SHARED_BUFFER_BYTES, this::evict);
     private final Map<Peer, TokenBucket> readingRates = new ConcurrentHashMap<>();
     private final AtomicLong evictions = new AtomicLong();
 
@@ -105,15 +105,15 @@ final class Endpoint {
                 peer.principal(), _ -> new TokenBucket(PACED_BYTES_PER_SECOND, PACED_BURST, System.nanoTime()));
     }
 
-    /// Charges a watcher or a gateway for the bytes that a connection has half read or not yet sent. Any number of
-    /// them may lie, so a bound for each connection would add up to more than the heap.
-    void buffered(Peer peer, Connection connection, long bytes) {
-        buffers.hold(peer.principal(), connection, bytes);
+    /// Charges a watcher or a gateway for the bytes that a stream has half read or not yet sent. Any number of
+    /// them may lie, so a bound for each stream would add up to more than the heap.
+    void buffered(Peer peer, Stream stream, long bytes) {
+        buffers.hold(peer.principal(), stream, bytes);
     }
 
-    private void evict(Connection connection) {
+    private void evict(Stream stream) {
         evictions.incrementAndGet();
-        connection.close("greedy: the peer holds most of the shared buffers");
+        stream.connection().close("greedy: the peer holds most of the shared buffers");
     }
 
     long evictions() {
@@ -123,29 +123,29 @@ final class Endpoint {
     /// Pins a new set of keys, and cuts off whoever is no longer in it.
     void pin(Directory next) {
         directory = next;
-        for (Connection connection : connections) {
-            Connection.Remote remote = connection.remote();
+        for (Stream stream : streams) {
+            Stream.Remote remote = stream.remote();
             if (remote != null && !next.pins(remote.hello().sender(), remote.key())) {
-                connection.close("revoked: the ledger no longer lists the peer's key");
+                stream.close("revoked: the ledger no longer lists the peer's key");
             }
         }
     }
 
-    void track(Connection connection) {
-        connections.add(connection);
-        if (closed) connection.close("closed: shutting down");
+    void track(Stream stream) {
+        streams.add(stream);
+        if (closed) stream.close("closed: shutting down");
     }
 
-    void forget(Connection connection) {
-        connections.remove(connection);
+    void forget(Stream stream) {
+        streams.remove(stream);
     }
 
     int connectionCount() {
-        return connections.size();
+        return (int) streams.stream().map(Stream::connection).distinct().count();
     }
 
     void close() {
         closed = true;
-        connections.forEach(connection -> connection.close("closed: shutting down"));
+        streams.forEach(stream -> stream.close("closed: shutting down"));
     }
 }

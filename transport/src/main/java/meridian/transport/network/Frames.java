@@ -12,6 +12,12 @@ final class Frames {
     /// Shows that the sender is alive.
     static final int PING = 0;
 
+    /// The sender has closed the current stream.
+    static final int END = -128;
+
+    /// This and all below it name the stream of the frames that follow. Until the first, that is stream 0.
+    private static final int SWITCH = -256;
+
     private Frames() {}
 
     /// The bytes from position 0 to the limit. Links share the result, so nobody may change it.
@@ -22,6 +28,22 @@ final class Frames {
 
     static ByteBuffer ping() {
         return bare(PING);
+    }
+
+    static ByteBuffer end() {
+        return bare(END);
+    }
+
+    static ByteBuffer switchTo(int stream) {
+        return bare(SWITCH - stream);
+    }
+
+    static boolean isSwitch(int header) {
+        return header <= SWITCH;
+    }
+
+    static int switchedTo(int header) {
+        return SWITCH - header;
     }
 
     /// Asks a gateway to dial this lane, because the node has something to send on it.

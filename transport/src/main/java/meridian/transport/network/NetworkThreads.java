@@ -4,7 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
-import meridian.transport.loop.SocketLoop;
+import meridian.transport.loop.SocketThread;
 import org.jspecify.annotations.Nullable;
 
 /// The I/O threads of a process, which any number of networks may share. Receivers check signatures on them, so each
@@ -18,6 +18,7 @@ public final class NetworkThreads implements AutoCloseable {
     private final IoThreads watchers;
     private final IoThreads lobby;
     private final @Nullable EventLoop urgent;
+    private final SharedConnections onUrgent = new SharedConnections();
 
     /// Sized to this machine.
     public NetworkThreads() {
@@ -47,9 +48,14 @@ public final class NetworkThreads implements AutoCloseable {
         this.urgent = urgent;
     }
 
-    /// The same threads, but with the lanes that a payment waits for on this loop. Only the original is closed.
-    public NetworkThreads withUrgentLanesOn(SocketLoop loop) {
-        return new NetworkThreads(this, loop.thread());
+    /// The same threads, but with the lanes that a payment waits for on this one, where the gateways that are given
+    /// the result share their connections. Only the original is closed.
+    public NetworkThreads withUrgentLanesOn(SocketThread thread) {
+        return new NetworkThreads(this, thread.eventLoop());
+    }
+
+    SharedConnections sharedOn(EventLoop thread) {
+        return thread.equals(urgent) ? onUrgent : new SharedConnections();
     }
 
     EventLoop next(Lane lane, boolean toGateway) {

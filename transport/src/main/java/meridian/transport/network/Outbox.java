@@ -24,7 +24,7 @@ final class Outbox {
     private final long connectedBytes;
     private final Runnable connect;
 
-    private volatile @Nullable Connection connection;
+    private volatile @Nullable Stream stream;
 
     /// @param connect runs when frames are waiting and there is no connection
     Outbox(EventLoop thread, Lane lane, Traffic traffic, Runnable connect) {
@@ -40,7 +40,7 @@ final class Outbox {
 
     /// The limit is tested before the frame is added, so that the largest frame fits an empty queue.
     void offer(ByteBuffer frame) {
-        if (queuedBytes.get() >= (connection == null ? UNCONNECTED_BYTES : connectedBytes)) {
+        if (queuedBytes.get() >= (stream == null ? UNCONNECTED_BYTES : connectedBytes)) {
             traffic.droppedMessages.increment();
             return;
         }
@@ -52,16 +52,16 @@ final class Outbox {
     }
 
     @Nullable
-    Connection connection() {
-        return connection;
+    Stream stream() {
+        return stream;
     }
 
     boolean hasFrames() {
         return !frames.isEmpty();
     }
 
-    void attach(Connection opened) {
-        connection = opened;
+    void attach(Stream opened) {
+        stream = opened;
         // Writability changes in the middle of a flush, which must not be re-entered.
         opened.onWritable(() -> IoThreads.execute(thread, this::drain));
         drain();
@@ -69,13 +69,13 @@ final class Outbox {
 
     /// Drops what was waiting: by the time there is a new connection it will be stale, and senders resend.
     void detach() {
-        connection = null;
+        stream = null;
         while (take() != null) traffic.droppedMessages.increment();
     }
 
     /// Lets go of the connection, when the next one is expected at once.
     void keepForNextConnection() {
-        connection = null;
+        stream = null;
     }
 
     private void runScheduledDrain() {
@@ -84,14 +84,14 @@ final class Outbox {
     }
 
     private void drain() {
-        Connection open = connection;
+        Stream open = stream;
         if (open == null) {
             if (hasFrames()) connect.run();
             return;
         }
         int messages = 0;
         long bytes = 0;
-        while (open.isWritable()) {
+        while (open.connection().isWritable()) {
             ByteBuffer frame = take();
             if (frame == null) break;
             open.write(frame);
@@ -100,7 +100,7 @@ final class Outbox {
         }
         open.unsent(queuedBytes.get());
         if (messages == 0) return;
-        open.flush();
+        open.connection().flush();
         traffic.sentMessages.add(messages);
         traffic.sentBytes.add(bytes);
     }

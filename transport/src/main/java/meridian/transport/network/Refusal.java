@@ -9,6 +9,10 @@ final class Refusal extends RuntimeException {
         this.code = code;
     }
 
+    String reason() {
+        return String.valueOf(getMessage());
+    }
+
     String code() {
         return code;
     }

@@ -7,7 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import meridian.protocol.message.Lane;
 
-/// Our way to one gateway session: the connections that it has dialled. A frame for a lane that it has not dialled
+/// Our way to one gateway session: the streams that it has dialled. A frame for a lane that it has not dialled
 /// waits while the gateway is invited to do so.
 final class RemoteGateway {
     private static final int MAX_WAITING_BYTES = 1 << 20;
@@ -49,10 +49,10 @@ final class RemoteGateway {
         if (votes != null) votes.offer(Frames.invitation(lane));
     }
 
-    /// Takes a new connection, on that connection's thread, in place of any that the lane had.
-    synchronized void attach(Lane lane, Connection connection, EventLoop thread) {
+    /// Takes a new stream, on its connection's thread, in place of any that the lane had.
+    synchronized void attach(Lane lane, Stream stream, EventLoop thread) {
         var outbox = new Outbox(thread, lane, endpoint.traffic(lane), () -> {});
-        outbox.attach(connection);
+        outbox.attach(stream);
         for (var frames = waiting.iterator(); frames.hasNext(); ) {
             Waiting next = frames.next();
             if (next.lane != lane) continue;
@@ -61,15 +61,15 @@ final class RemoteGateway {
             frames.remove();
         }
         Outbox old = lanes.getAndSet(lane.ordinal(), outbox);
-        Connection replaced = old == null ? null : old.connection();
+        Stream replaced = old == null ? null : old.stream();
         if (replaced != null) replaced.close("replaced: the gateway dialled again");
         waiting.stream().map(Waiting::lane).distinct().forEach(this::invite);
     }
 
-    /// Whether the lane was still using this connection.
-    synchronized boolean detach(Lane lane, Connection connection) {
+    /// Whether the lane was still using this stream.
+    synchronized boolean detach(Lane lane, Stream stream) {
         Outbox outbox = lanes.get(lane.ordinal());
-        if (outbox == null || !connection.equals(outbox.connection())) return false;
+        if (outbox == null || !stream.equals(outbox.stream())) return false;
         lanes.set(lane.ordinal(), null);
         outbox.detach();
         return true;

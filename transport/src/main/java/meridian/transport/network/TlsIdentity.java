@@ -24,15 +24,19 @@ import meridian.transport.io.Tls;
 /// so that key can stay behind a [Signer]. TLS admits any peer that proves some identity; whether the ledger lists
 /// that identity is decided next, in [Handshake#check], where a refusal can give its reason.
 final class TlsIdentity {
+    private final Signer identity;
+    private final byte[] tlsKey;
     private final SslContext client;
     private final SslContext server;
 
     TlsIdentity(Signer identity) {
+        this.identity = identity;
         try {
             // The JDK's curve first builds a table, which is slow in a cold JVM.
             var generator = KeyPairGenerator.getInstance("EC", NativeCrypto.provider());
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keys = generator.generateKeyPair();
+            tlsKey = keys.getPublic().getEncoded();
             X509Certificate certificate = Endorsement.certify(keys, identity);
             client = build(SslContextBuilder.forClient().keyManager(keys.getPrivate(), certificate));
             server = build(
@@ -40,6 +44,11 @@ final class TlsIdentity {
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("cannot set up TLS", e);
         }
+    }
+
+    /// Lets this identity speak on the connections of another in the same process.
+    byte[] endorse(TlsIdentity other) {
+        return Endorsement.proof(other.tlsKey, identity);
     }
 
     SslHandler newHandler(Channel channel, boolean dialling) {

@@ -27,6 +27,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Roster;
 import meridian.transport.FreePorts;
 import meridian.transport.io.Addresses;
+import meridian.transport.loop.SocketThread;
 
 /// One bank with a gateway and two nodes, `a` and `b`, on real sockets.
 final class Sandbox implements AutoCloseable {
@@ -42,6 +43,8 @@ final class Sandbox implements AutoCloseable {
     final Signer gatewayKey = newKey();
     Roster roster;
 
+    private final SocketThread shared = new SocketThread("gateways");
+    private final NetworkThreads sharedLanes = threads.withUrgentLanesOn(shared);
     private final List<TlsNetwork> networks = new ArrayList<>();
 
     record Delivery(Peer from, Message message) {}
@@ -79,9 +82,8 @@ final class Sandbox implements AutoCloseable {
 
     Sandbox() {
         PublicKey votingKey = newKey().key();
-        var bank = new Bank(0, "B01", null, List.of(), List.of(gatewayKey.key()), newKey().key(), null, false, false);
         roster = new Roster(
-                List.of(bank),
+                List.of(bank(0, gatewayKey)),
                 List.of(
                         new Node("a", 0, keyOfA.key(), votingKey, FreePorts.next(), Location.UNKNOWN, false, false),
                         new Node(
@@ -101,6 +103,20 @@ final class Sandbox implements AutoCloseable {
         var seed = new byte[Ed25519.SEED_BYTES];
         new SecureRandom().nextBytes(seed);
         return Ed25519.SCHEME.signer(seed);
+    }
+
+    static Bank bank(int index, Signer gateway) {
+        return new Bank(
+                index, "B0" + (index + 1), null, List.of(), List.of(gateway.key()), newKey().key(), null, false, false);
+    }
+
+    /// Lists a bank, for networks that are started from now on, and returns its gateway's key.
+    Signer addBank() {
+        Signer key = newKey();
+        var banks = new ArrayList<>(roster.banks());
+        banks.add(bank(banks.size(), key));
+        roster = new Roster(banks, roster.nodes(), roster.committee(), roster.parameters());
+        return key;
     }
 
     /// Lists a watcher, for networks that are started from now on.
@@ -128,6 +144,11 @@ final class Sandbox implements AutoCloseable {
         return started(TlsNetwork.forGateway(threads, LEDGER, 0, key, roster), receiver);
     }
 
+    /// One of several in a process.
+    TlsNetwork sharingGateway(int bank, Signer key, Receiver receiver) {
+        return started(TlsNetwork.forGateway(sharedLanes, LEDGER, bank, key, roster), receiver);
+    }
+
     private TlsNetwork started(TlsNetwork network, Receiver receiver) {
         networks.add(network);
         network.start(receiver);
@@ -145,6 +166,7 @@ final class Sandbox implements AutoCloseable {
     @Override
     public void close() {
         networks.forEach(TlsNetwork::close);
+        shared.close();
         threads.close();
     }
 }

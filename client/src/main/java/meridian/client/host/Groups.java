@@ -1,0 +1,44 @@
+package meridian.client.host;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.transport.loop.SocketLoop;
+import meridian.transport.loop.SocketThread;
+import meridian.transport.network.NetworkThreads;
+
+/// Puts a process's gateways in groups. Those of a group share a thread, and the connections that payments take, so a
+/// node gets one packet from them all and sends them one. Thread-safe.
+final class Groups implements AutoCloseable {
+    /// With more, the first to sign would wait too long for the last.
+    private static final int GATEWAYS_PER_GROUP = 8;
+
+    /// One gateway's loop, and the threads for its network.
+    record Place(SocketLoop loop, NetworkThreads lanes) {}
+
+    private record Group(SocketThread thread, NetworkThreads lanes) {}
+
+    private final NetworkThreads threads = new NetworkThreads();
+    private final List<Group> groups = new ArrayList<>();
+
+    /// The place is free again once its loop has ended.
+    synchronized Place join(String name, Consumer<Throwable> onFailure) {
+        Group group = groups.stream()
+                .filter(each -> each.thread.loopCount() < GATEWAYS_PER_GROUP)
+                .findFirst()
+                .orElseGet(this::addGroup);
+        return new Place(group.thread.newLoop(name, onFailure), group.lanes);
+    }
+
+    private Group addGroup() {
+        var thread = new SocketThread("gateways-" + groups.size());
+        groups.add(new Group(thread, threads.withUrgentLanesOn(thread)));
+        return groups.getLast();
+    }
+
+    @Override
+    public synchronized void close() {
+        groups.forEach(group -> group.thread.close());
+        threads.close();
+    }
+}

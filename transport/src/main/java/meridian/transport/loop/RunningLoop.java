@@ -1,0 +1,16 @@
+package meridian.transport.loop;
+
+import meridian.protocol.port.Loop;
+
+/// A loop on a real thread, as its owner sees it.
+public interface RunningLoop extends Loop, AutoCloseable {
+    /// The time spent in tasks so far. Its rate of growth says how close the loop is to saturation.
+    long busyNanos();
+
+    /// Drops what is waiting, without waiting for the task in progress.
+    void stop();
+
+    /// Drops what is waiting, and returns once the task in progress has ended.
+    @Override
+    void close();
+}
