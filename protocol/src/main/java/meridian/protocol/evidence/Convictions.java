@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Nullification;
@@ -82,7 +83,8 @@ public final class Convictions {
             Nullification opening = openingUnder(voteIn(above));
             if (opening == null) return;
             Certificate<Vote> anchor = opening.notarization();
-            if (anchor == null || anchor.statement().view() <= view) examine(opening, lower);
+            if (anchor == null || anchor.statement().view() <= view)
+                proofs.addAll(Omissions.in(new Opening(opening, List.of()), lower));
             if (anchor == null) return;
             above = anchor;
         }
@@ -105,10 +107,6 @@ public final class Convictions {
 
     private Branch branchOf(Vote top) {
         return branches.computeIfAbsent(top.block(), _ -> new Branch(top, records, log));
-    }
-
-    private void examine(Nullification opening, Certificate<?> lower) {
-        proofs.addAll(pairs(lower.signed(), opening.votes(), Misbehaviour::of));
     }
 
     static List<Misbehaviour> pairs(

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 ///     began above the lower block
 /// @param path with a single header: the leaf that its ancestors hold at the lower block's height, which is another
 public record Fork(List<CompactHeader> headers, @Nullable Divergence path) implements Misbehaviour.Exhibit {
-    static final int MAX_HEADERS = 64;
+    private static final int MAX_HEADERS = 64;
 
     public Fork {
         headers = List.copyOf(headers);
