@@ -16,6 +16,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
@@ -48,7 +49,8 @@ public sealed interface ConsensusMessage extends Message {
             .with(14, RestartQuery.class, in -> new RestartQuery(in.i64()))
             .with(15, RestartAnswer.class, in -> new RestartAnswer(in.i64(), in.u64(), in.list(8, Signed::readAny)))
             .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)))
-            .with(17, Beat.class, _ -> new Beat());
+            .with(17, Beat.class, _ -> new Beat())
+            .with(18, EarlyCertified.class, in -> new EarlyCertified(Certificate.readOutcome(in)));
 
     @Override
     default Lane lane() {
@@ -190,6 +192,19 @@ public sealed interface ConsensusMessage extends Message {
 
     /// A certificate of a result, for a member that may have missed its COMMITs.
     record CommitCertified(Certificate<Commit> certificate) implements ConsensusMessage {
+        @Override
+        public List<Signed<?>> statements() {
+            return with(List.of(), certificate);
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(certificate);
+        }
+    }
+
+    /// An early certificate on which the sender has decided a block.
+    record EarlyCertified(Certificate<Outcome> certificate) implements ConsensusMessage {
         @Override
         public List<Signed<?>> statements() {
             return with(List.of(), certificate);

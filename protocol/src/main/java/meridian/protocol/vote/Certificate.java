@@ -53,6 +53,17 @@ public record Certificate<S extends Statement>(S statement, List<SeatSignature> 
         return read(in, Vote::read);
     }
 
+    /// The inverse of [#writeAny].
+    public static Certificate<Statement> readAny(Reader in) {
+        return read(in, Statement.VARIANTS::read);
+    }
+
+    /// Writes a certificate whose kind the reader does not know beforehand.
+    public static void writeAny(Writer out, Certificate<?> certificate) {
+        Statement.VARIANTS.write(out, certificate.statement);
+        out.list(certificate.signatures);
+    }
+
     @Override
     public void write(Writer out) {
         out.put(statement).list(signatures);

@@ -14,6 +14,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.EarlyCertified;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
@@ -23,6 +24,7 @@ import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.signing.SigningGuard;
@@ -80,8 +82,22 @@ public final class Consensus {
                 if (guard.view() != view) enterView();
                 voter.certified(certificate);
             }
+            case EarlyCertified(var certificate)
+            when isNews(certificate) && certificate.isValid(domain, committee) -> voter.certifiedEarly(certificate);
             default -> {}
         }
+    }
+
+    /// Takes a valid early certificate from a bank for a finalization. This member then votes no more at its height,
+    /// so it shows the certificate to the others, who may have been counting on that vote.
+    public void presented(Certificate<Outcome> certificate) {
+        if (!isNews(certificate)) return;
+        voter.certifiedEarly(certificate);
+        voter.shareFinalization();
+    }
+
+    private boolean isNews(Certificate<Outcome> certificate) {
+        return certificate.statement().height() > finalizer.height();
     }
 
     /// A header that was asked for. Without its proposer's signature it is kept only if a quorum vouches for it.
@@ -168,6 +184,7 @@ public final class Consensus {
             if (newest != null) voter.voteTowards(newest);
         }
         voter.lock();
+        voter.holdLock();
         Certificate<Vote> notarization = voter.notarization();
         if (notarization != null) agree(tree.header(notarization.statement().block()));
     }
@@ -204,7 +221,7 @@ public final class Consensus {
     public void certified(Commit commit) {
         tree.certified(commit);
         proposals.values().forEach(own -> own.dropUpTo(commit.height() - BlockTree.MAX_DEPTH));
-        finalizer.reach(commit.block(), commit.height());
+        finalizer.reach(commit.block(), commit.height(), null);
         voter.prune();
     }
 

@@ -1,8 +1,14 @@
 package meridian.replica.consensus;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.vote.Certificate;
 import meridian.replica.signing.Decision;
 import meridian.replica.signing.SigningGuard;
+import org.jspecify.annotations.Nullable;
 
 /// Hands final blocks to execution, in order and each once, while the journal records the decision.
 final class Finalizer {
@@ -11,6 +17,10 @@ final class Finalizer {
     private final SigningGuard guard;
 
     private Hash target;
+
+    /// The certificate that made the target final.
+    private @Nullable Certificate<?> ground;
+
     private long height;
     private Hash delivered;
     private long deliveredHeight;
@@ -28,9 +38,10 @@ final class Finalizer {
         return height;
     }
 
-    void reach(Hash block, long blockHeight) {
+    void reach(Hash block, long blockHeight, @Nullable Certificate<?> certificate) {
         if (blockHeight <= height) return;
         target = block;
+        ground = certificate;
         height = blockHeight;
         advance();
     }
@@ -44,12 +55,12 @@ final class Finalizer {
         if (tree.root().height() > deliveredHeight) deliverFromRoot();
         // What was decided before a restart comes first, and only its descendants can follow.
         Decision decided = guard.decided();
-        if (decided != null && deliveredHeight < decided.height()) deliver(decided.block(), decided.height());
+        if (decided != null && deliveredHeight < decided.height()) deliver(decided.block(), decided.height(), null);
         if (deliveredHeight < height && (decided == null || deliveredHeight >= decided.height()))
-            deliver(target, height);
+            deliver(target, height, ground);
     }
 
-    private void deliver(Hash towards, long towardsHeight) {
+    private void deliver(Hash towards, long towardsHeight, @Nullable Certificate<?> certificate) {
         Link last = null;
         Path path = tree.assemble(towards, towardsHeight, true);
         if (!path.complete()) around.lacks(path);
@@ -64,6 +75,17 @@ final class Finalizer {
 
             last = link;
         }
-        if (last != null) guard.decide(last.whole(), around::decisionDurable);
+        if (last != null) guard.decide(last.whole(), certificate, headersAbove(last, towards), around::decisionDurable);
+    }
+
+    /// A path is delivered only once all of its headers are here.
+    private List<BlockHeader> headersAbove(Link last, Hash top) {
+        var headers = new ArrayList<BlockHeader>();
+        for (Hash hash = top;
+                !hash.equals(last.hash());
+                hash = headers.getLast().parent()) {
+            headers.add(Objects.requireNonNull(tree.header(hash)));
+        }
+        return headers.reversed();
     }
 }

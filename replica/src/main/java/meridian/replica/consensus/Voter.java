@@ -2,13 +2,16 @@ package meridian.replica.consensus;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Nullification;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Tally;
@@ -28,7 +31,9 @@ final class Voter {
     private final Surroundings around;
     private final NavigableMap<Rank, Tally<Vote>> notarizations = new TreeMap<>();
     private final NavigableMap<Rank, Tally<Vote>> finalizations = new TreeMap<>();
-    private @Nullable Certificate<Vote> finalization;
+
+    /// The newest finalization or early certificate.
+    private @Nullable ConsensusMessage finalization;
 
     /// The highest of the view. It is the lock too, unless headers are missing between it and this node's chain.
     private @Nullable Certificate<Vote> notarization;
@@ -57,6 +62,7 @@ final class Voter {
 
     /// Votes for every block that has become possible on the way to this one.
     void voteTowards(Link proposed) {
+        holdLock();
         Path path = tree.assemble(proposed.hash(), proposed.height(), false);
         if (!path.complete()) around.lacks(path);
         if (guard.hasNullified()) return;
@@ -65,9 +71,12 @@ final class Voter {
         Link backed = null;
         for (Link link : path.links()) {
             if (link.height() > tree.certifiedHeight()) uncertifiedBytes += link.sizeBytes();
-            boolean needed = !link.kept && link.signature != null;
+            Signature propose = link.kept ? null : link.signature;
             boolean fits = link.sizeBytes() == 0 || uncertifiedBytes <= Limits.UNCERTIFIED_BYTES;
-            if (needed && fits && isTimely(link, parentTimeMillis) && guard.notarize(link.whole(), this::cast)) {
+            if (propose != null
+                    && fits
+                    && isTimely(link, parentTimeMillis)
+                    && guard.notarize(link.whole(), propose, this::cast)) {
                 link.kept = true;
                 backed = link;
             }
@@ -92,6 +101,22 @@ final class Voter {
         if (!vote.rank().isAbove(guard.lockRank()) || guard.finalizeVote(notarization, tree::header, this::cast))
             return;
         around.lacks(tree.assemble(vote.block(), vote.height(), true));
+    }
+
+    /// Stores and executes the blocks that a FINALIZE passed over, so that this member can vouch for their results.
+    void holdLock() {
+        Certificate<Vote> lock = guard.lock();
+        if (lock == null || guard.isLockHeld() || lock.statement().view() != guard.view()) return;
+        Path path = tree.assemble(lock.statement().block(), lock.statement().height(), true);
+        if (!path.complete()) return;
+        for (Link link : path.links()) {
+            if (!link.kept) guard.keep(link.whole());
+            link.kept = true;
+        }
+        guard.holdLock();
+        ChainEnd backed = guard.chain();
+        if (backed != null && backed.height() == path.height())
+            around.speculate(path.links().stream().map(Link::whole).toList());
     }
 
     /// Runs on the journal's loop.
@@ -139,11 +164,20 @@ final class Voter {
             around.notarized(vote);
             around.changed();
         } else {
-            finalization = certificate;
-            finalizer.reach(vote.block(), vote.height());
-            finalizations.keySet().removeIf(rank -> rank.height() <= vote.height());
-            around.finalized();
+            finalized(vote, certificate, new ConsensusMessage.VoteCertified(certificate));
         }
+    }
+
+    /// A valid early certificate makes its block final too.
+    void certifiedEarly(Certificate<Outcome> certificate) {
+        finalized(certificate.statement().asVote(), certificate, new ConsensusMessage.EarlyCertified(certificate));
+    }
+
+    private void finalized(Vote vote, Certificate<?> certificate, ConsensusMessage shared) {
+        finalization = shared;
+        finalizer.reach(vote.block(), vote.height(), certificate);
+        finalizations.keySet().removeIf(rank -> rank.height() <= vote.height());
+        around.finalized();
     }
 
     @Nullable
@@ -153,7 +187,7 @@ final class Voter {
 
     /// A liar can give its FINALIZE to only some members, and the others may be needed for the certificate.
     void shareFinalization() {
-        if (finalization != null) around.broadcast(new ConsensusMessage.VoteCertified(finalization));
+        if (finalization != null) around.broadcast(finalization);
     }
 
     /// Forgets tallies that a certificate of results has overtaken.

@@ -10,6 +10,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.CommitCertified;
 import meridian.protocol.message.ConsensusMessage.Committed;
+import meridian.protocol.message.ConsensusMessage.EarlyCertified;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
@@ -124,6 +125,8 @@ final class Router {
                 OptionalLong.of(nullified.vote().statement().epoch());
             case Committed(var commit) -> OptionalLong.of(commit.statement().epoch());
             case VoteCertified(var certificate) ->
+                OptionalLong.of(certificate.statement().epoch());
+            case EarlyCertified(var certificate) ->
                 OptionalLong.of(certificate.statement().epoch());
             case CommitCertified(var certificate) ->
                 OptionalLong.of(certificate.statement().epoch());

@@ -18,7 +18,7 @@ public final class Seat {
     private final Network network;
     private final List<Peer.Node> members;
     private final List<Peer.Node> others;
-    private boolean left;
+    private volatile boolean left;
 
     public Seat(Committee committee, int index, SigningDomain domain, Loop loop, Network network) {
         this.committee = committee;
@@ -93,6 +93,11 @@ public final class Seat {
 
     public void leave() {
         left = true;
+    }
+
+    /// Safe on any thread.
+    public boolean isLeft() {
+        return left;
     }
 
     private Runnable whileSeated(Runnable task) {

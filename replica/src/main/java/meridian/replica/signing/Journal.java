@@ -7,15 +7,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.evidence.Records;
 import meridian.protocol.port.Loop;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Nullification;
 import meridian.replica.port.Platform;
+import meridian.replica.storage.Annals;
+import meridian.replica.storage.DiskLoop;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the signing record on its own loop, so that ordering never waits for a disk, and lets everything that arrives
 /// during one sync share the next. The methods may be called from any loop, and act in the order called.
-public final class Journal {
+public final class Journal implements Records {
     private static final System.Logger LOG = System.getLogger(Journal.class.getName());
 
     /// A record that is ready for use.
@@ -38,6 +45,9 @@ public final class Journal {
 
     private final Platform platform;
     private final Loop loop;
+    private final Loop copying;
+    private final Annals annals;
+    private final Contents contents = new Contents();
     private final SignatureScheme scheme;
     private final int segmentBytes;
     private final List<Runnable> waiting = new ArrayList<>();
@@ -45,10 +55,19 @@ public final class Journal {
     private Marks latest = Marks.NONE;
     private long releasedHeight;
     private boolean releasing;
+    private boolean isCopying;
     private volatile Marks durable = Marks.NONE;
+    private volatile Grounds grounds = Grounds.NONE;
     private volatile long syncNanos;
 
+    /// For a folder on which no block store is open.
     public Journal(Platform platform, SignatureScheme scheme, int segmentBytes) {
+        this(platform, scheme, segmentBytes, new Annals(platform.disk(), platform.random()));
+    }
+
+    public Journal(Platform platform, SignatureScheme scheme, int segmentBytes, Annals annals) {
+        this.annals = annals;
+        this.copying = new DiskLoop(platform, "journal-spares");
         this.platform = platform;
         this.loop = platform.loop("journal");
         this.scheme = scheme;
@@ -58,9 +77,10 @@ public final class Journal {
     /// Opens the record. A missing or damaged one is replaced by a fresh key, which fences the node.
     public void open(Consumer<Opened> then) {
         onDisk(() -> {
-            record = SigningRecord.open(platform, scheme, segmentBytes);
+            record = SigningRecord.open(platform, scheme, segmentBytes, contents);
             if (record == null) {
                 LOG.log(Level.WARNING, "fenced: the signing record is missing or damaged, so a new voting key is made");
+                annals.keep(contents.headers(), List.of()); // As far as the record could be read.
                 renew();
             }
             handOver(then);
@@ -71,17 +91,51 @@ public final class Journal {
     public void fence(Consumer<Opened> then) {
         onDisk(() -> {
             waiting.clear();
-            record().close();
+            record().retire(annals);
             renew();
             handOver(then);
         });
     }
 
+    /// The block was executed as final, so it is on its way to the block log.
+    void executed(Hash block) {
+        contents.isElsewhere(block);
+    }
+
+    /// The state was loaded or replaced, and is the one after this block.
+    public void restored(Hash block) {
+        onDisk(() -> contents.restored(block));
+    }
+
+    /// The block log has reached this height. The headers of other blocks up to there move to the annals.
     public void release(long durableHeight) {
         onDisk(() -> {
             releasedHeight = durableHeight;
+            copyOut();
             if (!releasing) releaseSome();
         });
+    }
+
+    @Override
+    public @Nullable Certificate<?> decision(long epoch) {
+        List<Certificate<?>> held = grounds.from(epoch).finalizationsBefore(epoch + 1);
+        return held.isEmpty() ? annals.finalization(epoch) : held.getLast();
+    }
+
+    @Override
+    public @Nullable BlockHeader header(Hash block) {
+        BlockHeader held = contents.header(block);
+        return held == null ? annals.header(block) : held;
+    }
+
+    @Override
+    public @Nullable Nullification opening(Hash lineage) {
+        for (BlockHeader held : contents.headers()) {
+            if (Annals.holdsOpening(held) && held.descent().lineage().equals(lineage))
+                return held.descent().opening();
+        }
+        BlockHeader first = annals.firstOf(lineage);
+        return first == null ? null : first.descent().opening();
     }
 
     /// How long a sync has lately taken.
@@ -93,8 +147,26 @@ public final class Journal {
         return durable;
     }
 
+    Contents contents() {
+        return contents;
+    }
+
     void append(Block block) {
+        contents.add(block.header(), true);
         onDisk(() -> record().append(block));
+    }
+
+    /// Appends a certificate with those headers on the way to its block that the journal lacks.
+    void append(Certificate<?> ground, List<BlockHeader> headers) {
+        List<BlockHeader> lacking = headers.stream()
+                .filter(header -> contents.header(header.hash()) == null)
+                .toList();
+        lacking.forEach(header -> contents.add(header, false));
+        onDisk(() -> {
+            lacking.forEach(record()::append);
+            record().append(ground);
+            grounds = record().grounds();
+        });
     }
 
     /// Runs the task on the journal's loop once the marks, and all blocks appended before, are durable.
@@ -116,6 +188,27 @@ public final class Journal {
         waiting.clear();
     }
 
+    /// The annals are synced on another loop, since this happens just after a view change, when banks are waiting.
+    private void copyOut() {
+        SigningRecord from = record();
+        long epoch = durable.epoch();
+        List<BlockHeader> undone = contents.undoneUpTo(releasedHeight);
+        List<Certificate<?>> last = from.grounds().finalizationsBefore(epoch);
+        if (isCopying) return;
+        isCopying = true;
+        Runnable forget = () -> {
+            isCopying = false;
+            undone.forEach(header -> contents.isElsewhere(header.hash()));
+            from.forgetGroundsBefore(epoch);
+        };
+        if (undone.isEmpty() && last.isEmpty()) forget.run();
+        else
+            copying.post(() -> {
+                annals.keep(undone, last);
+                loop.post(forget);
+            });
+    }
+
     /// Each segment that is dropped takes a sync, so votes get their turn in between.
     private void releaseSome() {
         releasing = record().release(releasedHeight);
@@ -124,12 +217,14 @@ public final class Journal {
 
     private void handOver(Consumer<Opened> then) {
         durable = record().marks();
+        grounds = record().grounds();
         then.accept(new Opened(record()));
     }
 
     private void renew() {
         SigningRecord.create(platform.disk(), scheme, platform.random());
-        record = SigningRecord.open(platform, scheme, segmentBytes);
+        contents.clear();
+        record = SigningRecord.open(platform, scheme, segmentBytes, contents);
     }
 
     private SigningRecord record() {

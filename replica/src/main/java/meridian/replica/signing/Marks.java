@@ -8,7 +8,6 @@ import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Statement;
-import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param epoch and `view` say where the key votes
 /// @param inView what it has signed there
-/// @param lock the highest notarization that it has finalized in the epoch
-/// @param tip its tip in the epoch
+/// @param locks its lock, held lock and tip in the epoch
 /// @param decided accounts for its COMMITs in the epoch, which follow from the blocks
 /// @param committed its last COMMIT as of the last sync, kept to notice an execution that no longer agrees
 /// @param handover the certificate that opened the epoch, until the block log has it
@@ -28,14 +26,13 @@ record Marks(
         long epoch,
         long view,
         InView inView,
-        @Nullable Certificate<Vote> lock,
-        @Nullable Tip tip,
+        Locks locks,
         @Nullable Decision decided,
         @Nullable Commit committed,
         @Nullable Certificate<Commit> handover)
         implements Writable {
     /// A key that has signed nothing. No view is numbered zero.
-    static final Marks NONE = new Marks(0, 0, InView.openedBy(null), null, null, null, null, null);
+    static final Marks NONE = new Marks(0, 0, InView.openedBy(null), Locks.NONE, null, null, null);
 
     /// The marks that end with the view.
     ///
@@ -55,11 +52,11 @@ record Marks(
     }
 
     Marks inEpoch(long next) {
-        return new Marks(next, 1, InView.openedBy(null), null, null, null, committed, null);
+        return new Marks(next, 1, InView.openedBy(null), Locks.NONE, null, committed, null);
     }
 
     Marks inView(long next, @Nullable Nullification cause) {
-        return new Marks(epoch, next, InView.openedBy(cause), lock, tip, decided, committed, handover);
+        return new Marks(epoch, next, InView.openedBy(cause), locks, decided, committed, handover);
     }
 
     Marks leading() {
@@ -72,22 +69,16 @@ record Marks(
 
     Marks notarizing(BlockHeader block) {
         var next = new InView(inView.opening, inView.led, block.height(), ChainEnd.at(block), inView.nullified);
-        boolean isTip = lock != null
-                && lock.statement().view() == view
-                && block.height() - lock.statement().height() <= Tip.MAX_ABOVE_LOCK;
-        return new Marks(
-                epoch,
-                view,
-                next,
-                lock,
-                isTip ? new Tip(block.rank(), block.hash()) : tip,
-                decided,
-                committed,
-                handover);
+        return with(next);
     }
 
-    Marks locking(Certificate<Vote> notarization) {
-        return new Marks(epoch, view, inView, notarization, tip, decided, committed, handover);
+    Marks with(Locks next) {
+        return new Marks(epoch, view, inView, next, decided, committed, handover);
+    }
+
+    @Nullable
+    Certificate<Vote> lock() {
+        return locks.lock();
     }
 
     Marks nullifying() {
@@ -95,19 +86,19 @@ record Marks(
     }
 
     Marks deciding(Decision decision) {
-        return new Marks(epoch, view, inView, lock, tip, decision, committed, handover);
+        return new Marks(epoch, view, inView, locks, decision, committed, handover);
     }
 
     Marks committing(Commit commit) {
-        return new Marks(epoch, view, inView, lock, tip, decided, commit, handover);
+        return new Marks(epoch, view, inView, locks, decided, commit, handover);
     }
 
     Marks holding(@Nullable Certificate<Commit> certificate) {
-        return new Marks(epoch, view, inView, lock, tip, decided, committed, certificate);
+        return new Marks(epoch, view, inView, locks, decided, committed, certificate);
     }
 
     private Marks with(InView next) {
-        return new Marks(epoch, view, next, lock, tip, decided, committed, handover);
+        return new Marks(epoch, view, next, locks, decided, committed, handover);
     }
 
     /// Whether a key with these marks cannot have signed the statement yet. If it has, the marks are from an old disk.
@@ -139,6 +130,7 @@ record Marks(
     }
 
     private boolean isLaterInView(Vote vote) {
+        Certificate<Vote> lock = lock();
         return switch (vote.kind()) {
             case PROPOSE -> !inView.led;
             case NOTARIZE -> vote.height() > inView.notarizedHeight;
@@ -153,8 +145,7 @@ record Marks(
                 in.u64(),
                 new InView(
                         in.optional(Nullification::read), in.bool(), in.u64(), in.optional(ChainEnd::read), in.bool()),
-                in.optional(Certificate::readVote),
-                in.optional(Tip::read),
+                Locks.read(in),
                 in.optional(Decision::read),
                 in.optional(Commit::read),
                 in.optional(Certificate::readCommit));
@@ -171,13 +162,20 @@ record Marks(
         Certificate<Vote> lock = in.optional(Certificate::readVote);
         var inView = new InView(
                 in.optional(Nullification::read), led, notarized == null ? 0 : notarized.height(), null, nullified);
-        return new Marks(epoch, view, inView, lock, null, in.optional(Decision::read), in.optional(Commit::read), null);
+        return new Marks(
+                epoch,
+                view,
+                inView,
+                new Locks(lock, null, null),
+                in.optional(Decision::read),
+                in.optional(Commit::read),
+                null);
     }
 
     @Override
     public void write(Writer out) {
         out.u64(epoch).u64(view).optional(inView.opening).bool(inView.led).u64(inView.notarizedHeight);
         out.optional(inView.chain).bool(inView.nullified);
-        out.optional(lock).optional(tip).optional(decided).optional(committed).optional(handover);
+        out.put(locks).optional(decided).optional(committed).optional(handover);
     }
 }

@@ -1,11 +1,13 @@
 package meridian.replica.signing;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Trail;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -18,6 +20,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
@@ -49,6 +52,13 @@ public final class SigningGuard {
     /// The next epoch's first block, from when this process has proposed it until it leads there.
     private @Nullable ChainEnd proposedAhead;
 
+    private OwnVotes ownVotes = new OwnVotes();
+    private @Nullable Warrants warrants;
+    private long loggedHeight;
+
+    /// Whether this very process has signed the lock's FINALIZE. An earlier life may have died before sending it.
+    private boolean hasCastLock;
+
     /// What an earlier life of this key had decided.
     private final @Nullable Decision inherited;
 
@@ -61,7 +71,9 @@ public final class SigningGuard {
     }
 
     /// Takes this key's seat in a committee, unless it has none or has already moved on to a later epoch.
-    public boolean enter(Committee committee, int ownSeat, Hash blockBefore) {
+    ///
+    /// @param holder gets each [Warrant], on the journal's loop
+    public boolean enter(Committee committee, int ownSeat, Hash blockBefore, Consumer<Warrant> holder) {
         if (!committee.member(ownSeat).votingKey().equals(key()) || committee.epoch() < marks.epoch()) return false;
         if (committee.epoch() > marks.epoch() || marks.view() == 0) {
             boolean hasLed = ownSeat == committee.leaderSeat(1) && mayHaveProposedIn(committee);
@@ -72,7 +84,13 @@ public final class SigningGuard {
         this.committee = committee;
         baseBlock = blockBefore;
         ledView = 0;
+        ownVotes = new OwnVotes();
+        warrants = new Warrants(journal.contents(), outcome -> sign(outcome, ownSeat), holder);
         return true;
+    }
+
+    public boolean enter(Committee committee, int ownSeat, Hash blockBefore) {
+        return enter(committee, ownSeat, blockBefore, _ -> {});
     }
 
     /// Rule 8: keeps the certificate that opened this epoch in the record, from the key's first sync in it. The key
@@ -85,6 +103,8 @@ public final class SigningGuard {
     public void logged(long height) {
         Certificate<Commit> handover = marks.handover();
         if (handover != null && handover.statement().height() <= height) marks = marks.holding(null);
+        loggedHeight = height;
+        holdLock();
     }
 
     /// The certificate that opened the key's epoch, if the block log may lack it.
@@ -161,8 +181,8 @@ public final class SigningGuard {
     }
 
     /// Rule 2: NOTARIZE, for the next block of the one chain that this key backs in the view. The caller has
-    /// checked the block's PROPOSE, and its opening if it has one.
-    public boolean notarize(Block block, Consumer<Signed<Vote>> send) {
+    /// checked the block's PROPOSE, and its opening if it has one. Rule 11 may make it the tip.
+    public boolean notarize(Block block, Signature propose, Consumer<Signed<Vote>> send) {
         BlockHeader header = block.header();
         if (header.version() == 1) return false;
         Vote vote = header.vote(Vote.Kind.NOTARIZE);
@@ -170,6 +190,9 @@ public final class SigningGuard {
         if (!isCurrent(vote) || end == null || !end.isContinuedBy(header)) return false;
         marks = marks.notarizing(header);
         backsOwnBlocks |= proposed != null && proposed.block().equals(header.hash());
+        ownVotes.voted(header, propose);
+        Trail trail = marks.locks().isLockHeld() ? ownVotes.trail() : null;
+        if (trail != null) marks = marks.with(marks.locks().tipping(trail));
         journal.append(block);
         signWhenDurable(vote, send);
         return true;
@@ -200,14 +223,64 @@ public final class SigningGuard {
         if (!isCurrent(notarized) || !notarized.rank().isAbove(lockRank())) return false;
         ChainEnd joined = OneChain.join(chain(), notarized, headers);
         if (joined == null) return false;
-        marks = marks.backing(joined).locking(notarization);
+        marks = marks.backing(joined).with(marks.locks().locking(notarization));
         backsOwnBlocks |= joined.equals(proposed);
-        signWhenDurable(notarized.as(Vote.Kind.FINALIZE), send);
+        ownVotes.locked(Objects.requireNonNull(headers.apply(notarized.block())));
+        hasCastLock = true;
+        Runnable warrant = raiseHeldLock();
+        signWhenDurable(notarized.as(Vote.Kind.FINALIZE), send.andThen(_ -> {
+            if (warrant != null) warrant.run();
+        }));
         return true;
+    }
+
+    /// Whether the lock is on disk with all its batches and ancestors, or will be after the next sync.
+    public boolean isLockHeld() {
+        return marks.locks().isLockHeld();
+    }
+
+    /// Makes the lock the held lock, if the blocks that it lacked are stored by now.
+    public void holdLock() {
+        Runnable warrant = raiseHeldLock();
+        if (warrant != null) journal.afterSync(marks, warrant);
+    }
+
+    /// Rule 10. Returns what must follow the next sync and the lock's FINALIZE, or null if nothing has changed.
+    private @Nullable Runnable raiseHeldLock() {
+        Certificate<Vote> lock = marks.lock();
+        if (lock == null || isLockHeld() || !isWhole(lock.statement())) return null;
+        marks = marks.with(marks.locks().holding());
+        return hasCastLock ? warrant(Outcome.Grade.LOCKED, lock.statement().block(), 0) : () -> {};
+    }
+
+    private boolean isWhole(Vote lock) {
+        Certificate<Vote> held = marks.locks().held();
+        Hash block = lock.block();
+        for (long height = lock.height(); height > loggedHeight; height--) {
+            if (held != null && block.equals(held.statement().block())) return true;
+            BlockHeader header = journal.contents().whole(block);
+            if (header == null) return false;
+            block = header.parent();
+        }
+        return true;
+    }
+
+    /// Rule 12: OUTCOMEs wait for the handover as COMMITs do, and a decided block needs none.
+    private Runnable warrant(Outcome.Grade grade, Hash top, long floor) {
+        if (warrants == null || marks.handover() != null) return () -> {};
+        Decision decided = marks.decided();
+        return warrants.upTo(grade, top, Math.max(floor, decided == null ? 0 : decided.height()));
+    }
+
+    /// No OUTCOME that this key has signed in the epoch above this height can be part of a certificate. Any thread.
+    public long backedHeight(long epoch) {
+        Marks durable = journal.durable();
+        return durable.epoch() == epoch ? durable.locks().backedHeight() : 0;
     }
 
     /// Carries the chain that this key backs over a final block, so that it can vote again once it has caught up.
     public void follow(BlockHeader finalBlock) {
+        journal.executed(finalBlock.hash());
         ChainEnd end = chain();
         boolean inView =
                 finalBlock.version() > 1 && finalBlock.epoch() == marks.epoch() && finalBlock.view() == marks.view();
@@ -217,13 +290,22 @@ public final class SigningGuard {
     /// Rule 4: NULLIFY. The lock cannot move afterwards in this view, so asking again gives the same statement.
     public void nullify(Consumer<Nullified> send) {
         marks = marks.nullifying();
-        Certificate<Vote> lock = marks.lock();
-        signWhenDurable(
-                new Nullify(marks.epoch(), marks.view(), lockRank(), marks.tip()),
-                vote -> send.accept(new Nullified(vote, lock)));
+        signNullify(marks.view(), send);
     }
 
-    /// Has a finalized block made durable before any later signature.
+    /// NULLIFY for the view before this one, which the key has left for good, unless its lock is of a later view.
+    public void nullifyLeft(Consumer<Nullified> send) {
+        if (marks.view() > 1 && lockRank().view() < marks.view()) signNullify(marks.view() - 1, send);
+    }
+
+    private void signNullify(long view, Consumer<Nullified> send) {
+        Locks locks = marks.locks();
+        signWhenDurable(
+                new Nullify(marks.epoch(), view, lockRank(), locks.tip()),
+                vote -> send.accept(new Nullified(vote, locks.lock(), locks.trailFromLock())));
+    }
+
+    /// Has a notarized block made durable before any later signature.
     public void keep(Block block) {
         journal.append(block);
     }
@@ -231,12 +313,16 @@ public final class SigningGuard {
     /// Accepts a block as final, with its ancestors, all of which were notarized or kept here. Their COMMITs follow
     /// from them, so recording this choice stands for recording those, and its sync overlaps their execution.
     ///
+    /// @param ground the certificate that made it final, unless an earlier life decided it
+    /// @param above the headers from its child up to that certificate's block
     /// @param whenDurable is called on the journal's loop
-    public void decide(Block block, Runnable whenDurable) {
+    public void decide(Block block, @Nullable Certificate<?> ground, List<BlockHeader> above, Runnable whenDurable) {
         Decision last = marks.decided();
         if (block.header().epoch() != marks.epoch()) throw new IllegalStateException(block + " is of another epoch");
-        if (last == null || block.height() > last.height())
+        if (last == null || block.height() > last.height()) {
+            if (ground != null) journal.append(ground, above);
             marks = marks.deciding(new Decision(block.height(), block.hash()));
+        }
         journal.afterSync(marks, whenDurable);
     }
 

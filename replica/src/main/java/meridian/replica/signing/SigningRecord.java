@@ -6,23 +6,28 @@ import java.util.Deque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
+import meridian.replica.storage.Annals;
 import meridian.replica.storage.DamagedLogException;
 import meridian.replica.storage.RecordLog;
 import org.jspecify.annotations.Nullable;
 
 /// A voting key and its journal, which are made together and are only ever used together. The journal holds the key's
-/// [Marks], and the blocks that it has backed until the block log has them. Calls block on the disk.
+/// [Marks], the [Grounds] of its decisions, and the blocks that it has backed until the block log has them. Calls block
+/// on the disk.
 public final class SigningRecord {
     /// The folder within a node's data. A backup must leave it out.
     public static final String FOLDER = "signing";
@@ -33,16 +38,30 @@ public final class SigningRecord {
     private static final int BLOCK = 2;
     private static final int MARKS_V2 = 3;
 
-    private record KeptBlock(long height, long position) {}
+    private static final int HEADER = 4;
+    private static final int GROUND = 5;
+
+    private record Kept(BlockHeader header, long position) {}
 
     private final Signer signer;
     private final RecordLog log;
-    private final Deque<KeptBlock> kept = new ArrayDeque<>();
+    private final int segmentBytes;
+    private final Contents contents;
+    private final Deque<Kept> kept = new ArrayDeque<>();
     private final List<Block> recovered = new ArrayList<>();
     private Marks marks = Marks.NONE;
-    private long marksPosition = -1;
 
-    private SigningRecord(Signer signer, RecordLog log) {
+    /// From here on lie the marks and the grounds of the last sync.
+    private long neededPosition = -1;
+
+    private Grounds grounds = Grounds.NONE;
+
+    /// No later than where the oldest of the grounds lies.
+    private long groundsPosition = Long.MAX_VALUE;
+
+    private SigningRecord(Signer signer, RecordLog log, int segmentBytes, Contents contents) {
+        this.segmentBytes = segmentBytes;
+        this.contents = contents;
         this.signer = signer;
         this.log = log;
     }
@@ -59,10 +78,17 @@ public final class SigningRecord {
         random.nextBytes(seed);
         Signer signer = scheme.signer(seed);
         try (var log = RecordLog.open(journal, FIRST_SEGMENT_BYTES, random)) {
-            new SigningRecord(signer, log).sync(Marks.NONE);
+            new SigningRecord(signer, log, FIRST_SEGMENT_BYTES, new Contents()).sync(Marks.NONE);
         }
         KeyFile.store(folder, seed);
         return signer.key();
+    }
+
+    /// Replaces the key of a stopped node, after copying to its annals what a fork may be traced through.
+    public static PublicKey replace(Platform platform, SignatureScheme scheme) {
+        SigningRecord old = open(platform, scheme, FIRST_SEGMENT_BYTES);
+        if (old != null) old.retire(new Annals(platform.disk(), platform.random()));
+        return create(platform.disk(), scheme, platform.random());
     }
 
     /// Shows that the owner of this data folder holds its voting key.
@@ -79,12 +105,18 @@ public final class SigningRecord {
 
     /// Opens the record, or returns null if the key or any part of its record is missing or damaged.
     static @Nullable SigningRecord open(Platform platform, SignatureScheme scheme, int segmentBytes) {
+        return open(platform, scheme, segmentBytes, new Contents());
+    }
+
+    /// The same, and lists its headers in `contents`.
+    static @Nullable SigningRecord open(
+            Platform platform, SignatureScheme scheme, int segmentBytes, Contents contents) {
         Disk folder = platform.disk().folder(FOLDER);
         byte[] seed = KeyFile.load(folder);
         if (seed == null) return null;
         var log = RecordLog.open(
                 folder.folder(JOURNAL), segmentBytes, platform.random(), platform.loop("journal-spares")::post);
-        var record = new SigningRecord(scheme.signer(seed), log);
+        var record = new SigningRecord(scheme.signer(seed), log, segmentBytes, contents);
         if (record.replay()) return record;
         record.close();
         return null;
@@ -93,7 +125,7 @@ public final class SigningRecord {
     private boolean replay() {
         try {
             log.replay(log.start(), this::recover);
-            return marksPosition >= 0;
+            return neededPosition >= 0;
         } catch (DamagedLogException _) {
             return false;
         }
@@ -105,16 +137,36 @@ public final class SigningRecord {
         switch (kind) {
             case MARKS_V1, MARKS_V2 -> {
                 if (!PublicKey.read(in).equals(signer.key())) return;
+                if (kind == MARKS_V2) forgetBefore(in.u64());
                 marks = in.whole(kind == MARKS_V1 ? Marks::readVersionOne : Marks::read);
-                marksPosition = position;
+                neededPosition = Math.min(position, groundsPosition);
             }
             case BLOCK -> {
                 Block block = in.whole(Block::read);
                 recovered.add(block);
-                kept.add(new KeptBlock(block.height(), position));
+                recover(position, block.header(), true);
             }
+            case HEADER -> recover(position, in.whole(BlockHeader::read), false);
+            case GROUND -> note(in.whole(Certificate::readAny), position);
             default -> throw new IllegalStateException("the signing record is from a newer version");
         }
+    }
+
+    private void recover(long position, BlockHeader header, boolean withBatches) {
+        kept.add(new Kept(header, position));
+        contents.add(header, withBatches);
+    }
+
+    /// An earlier life had released these, and only their segment was still there.
+    private void forgetBefore(long position) {
+        while (!kept.isEmpty() && kept.getFirst().position() < position) {
+            Hash block = kept.removeFirst().header().hash();
+            if (kept.stream().noneMatch(later -> later.header().hash().equals(block))) contents.remove(block);
+        }
+    }
+
+    Grounds grounds() {
+        return grounds;
     }
 
     Signer signer() {
@@ -134,24 +186,69 @@ public final class SigningRecord {
 
     void append(Block block) {
         byte[] entry = new Writer(block.sizeBytes() + 256).u8(BLOCK).put(block).toBytes();
-        kept.add(new KeptBlock(block.height(), log.append(entry)));
+        kept.add(new Kept(block.header(), log.append(entry)));
+    }
+
+    void append(BlockHeader header) {
+        kept.add(new Kept(header, log.append(new Writer().u8(HEADER).put(header).toBytes())));
+    }
+
+    void append(Certificate<?> ground) {
+        var entry = new Writer(1024).u8(GROUND);
+        Certificate.writeAny(entry, ground);
+        note(ground, log.append(entry.toBytes()));
+    }
+
+    private void note(Certificate<?> ground, long position) {
+        grounds = grounds.with(ground);
+        groundsPosition = grounds.all().size() == 1 ? position : Math.min(groundsPosition, position);
+    }
+
+    /// The annals have the finalizations before this epoch.
+    void forgetGroundsBefore(long epoch) {
+        grounds = grounds.from(epoch);
     }
 
     /// Makes these marks durable, with every block appended before them.
     void sync(Marks latest) {
-        marksPosition = log.append(
-                new Writer(2048).u8(MARKS_V2).put(signer.key()).put(latest).toBytes());
+        if (log.end() - groundsPosition > segmentBytes) rewriteGrounds();
+        long firstKept = kept.isEmpty() ? log.end() : kept.getFirst().position();
+        long position = log.append(new Writer(4096)
+                .u8(MARKS_V2)
+                .put(signer.key())
+                .u64(firstKept)
+                .put(latest)
+                .toBytes());
         log.sync();
         marks = latest;
+        neededPosition = Math.min(position, groundsPosition);
     }
 
-    /// Lets go of blocks that the block log now holds durably, a segment at a time. Says whether there may be more.
+    /// So that a ground which nothing replaces does not hold on to every later segment.
+    private void rewriteGrounds() {
+        List<Certificate<?>> all = grounds.all();
+        grounds = Grounds.NONE;
+        groundsPosition = Long.MAX_VALUE;
+        all.forEach(this::append);
+    }
+
+    /// Lets go of blocks that the block log now holds durably, or whose headers are put in the annals, a segment at a
+    /// time. Says
+    /// whether there may be more.
     boolean release(long durableHeight) {
-        while (!kept.isEmpty() && kept.getFirst().height() <= durableHeight) kept.removeFirst();
+        while (!kept.isEmpty()
+                && kept.getFirst().header().height() <= durableHeight
+                && contents.release(kept.getFirst().header().hash())) kept.removeFirst();
         return log.dropOneBefore(
                 kept.isEmpty()
-                        ? marksPosition
-                        : Math.min(marksPosition, kept.getFirst().position()));
+                        ? neededPosition
+                        : Math.min(neededPosition, kept.getFirst().position()));
+    }
+
+    /// Closes the record for good, once the annals have all that only this record has.
+    void retire(Annals annals) {
+        annals.keep(contents.undoneUpTo(Long.MAX_VALUE), grounds.finalizationsBefore(Long.MAX_VALUE));
+        close();
     }
 
     void close() {

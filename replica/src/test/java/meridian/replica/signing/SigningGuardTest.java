@@ -11,53 +11,26 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Committee;
-import meridian.protocol.committee.Member;
-import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Peaks;
-import meridian.protocol.crypto.PublicKey;
-import meridian.protocol.crypto.Signature;
-import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
-import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
-import meridian.protocol.wire.Reader;
-import meridian.replica.pool.Batches;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/// The voting rules, as `docs/protocol.md` numbers them. The key sits in seat 0, which opens view 1. The guard leaves
-/// other members' signatures to its caller, so the certificates here have none.
-class SigningGuardTest {
-    private static final SigningDomain DOMAIN = new SigningDomain(Hash.ZERO, Ed25519.SCHEME);
-    private static final Hash BEFORE = new Hash(7, 7, 7, 7);
-
-    private final MemoryPlatform platform = new MemoryPlatform();
-    private final Committee committee =
-            committeeWith(SigningRecord.create(platform.disk(), Ed25519.SCHEME, platform.random()));
-    private final ChainEnd start = ChainEnd.ofEpoch(committee, BEFORE);
-    private final Map<Hash, BlockHeader> headers = new HashMap<>();
-    private final List<Statement> sent = new ArrayList<>();
-    private final Block first = child(start, 1);
-    private final Block second = child(first);
-    private final Block rival = child(start, 2);
-    private List<Block> journaled = List.of();
-    private SigningGuard guard = restart();
-
+/// The voting rules, as `docs/protocol.md` numbers them.
+class SigningGuardTest extends GuardRig {
     @Test
     void rule1ItProposesOneChainOnceItsClaimIsDurableAndNeverAfterARestart() {
         assertTrue(guard.lead(() -> {}));
@@ -194,7 +167,7 @@ class SigningGuardTest {
 
     @Test
     void rule7ItCommitsOnlyADurableDecisionOnceAndNotPastTheEnd() {
-        guard.decide(second, () -> {});
+        decide(second);
         assertNull(guard.commit(result(first, null)));
         platform.runTasks();
         assertNull(guard.commit(result(child(rival), null)));
@@ -209,7 +182,7 @@ class SigningGuardTest {
         var handover =
                 new Certificate<>(new Commit(0, 0, 0, BEFORE, Hash.ZERO, Hash.ZERO, Hash.ZERO, committee), List.of());
         guard.holdHandover(handover);
-        guard.decide(first, () -> {});
+        decide(first);
         platform.runTasks();
         guard = restart();
         assertEquals(handover, guard.handover());
@@ -223,7 +196,7 @@ class SigningGuardTest {
         Committee next = committee.renewed(0, 2);
         Commit end = result(first, next);
         BlockHeader ahead = child(ChainEnd.ofEpoch(next, first.hash()), 1).header();
-        guard.decide(first, () -> {});
+        decide(first);
         assertNull(guard.proposeAhead(end, ahead));
         platform.runTasks();
         assertNotNull(guard.proposeAhead(end, ahead));
@@ -231,7 +204,7 @@ class SigningGuardTest {
 
         guard = restart();
         assertNull(guard.proposeAhead(end, ahead));
-        assertTrue(guard.enter(next, 0, first.hash()));
+        assertTrue(guard.enter(next, 0, first.hash(), warrants::add));
         assertFalse(guard.lead(() -> {}));
     }
 
@@ -239,80 +212,10 @@ class SigningGuardTest {
     void noVoteLeavesBeforeItsRecordAndOneBeyondTheRecordShowsAnOldDisk() {
         var signed = new ArrayList<Signed<Vote>>();
         SigningGuard old = restart();
-        assertTrue(guard.notarize(first, signed::add));
+        assertTrue(guard.notarize(first, UNSIGNED, signed::add));
         assertEquals(List.of(), signed);
         platform.runTasks();
         assertFalse(guard.hasForgotten(signed.getFirst()));
         assertTrue(old.hasForgotten(signed.getFirst()));
-    }
-
-    private SigningGuard restart() {
-        platform.crash();
-        var journal = new Journal(platform, Ed25519.SCHEME, 1 << 16);
-        var opened = new ArrayList<Journal.Opened>();
-        journal.open(opened::add);
-        platform.runTasks();
-        journaled = opened.getFirst().blocks();
-        var fresh = new SigningGuard(DOMAIN, journal, opened.getFirst());
-        assertTrue(fresh.enter(committee, 0, BEFORE));
-        return fresh;
-    }
-
-    private boolean notarize(Block block) {
-        boolean signed = guard.notarize(block, vote -> sent.add(vote.statement()));
-        platform.runTasks();
-        return signed;
-    }
-
-    private boolean lock(Block block) {
-        boolean signed = guard.finalizeVote(notarization(block), headers::get, vote -> sent.add(vote.statement()));
-        platform.runTasks();
-        return signed;
-    }
-
-    private void nullify() {
-        guard.nullify(vote -> sent.add(vote.vote().statement()));
-        platform.runTasks();
-    }
-
-    private Block child(Block parent) {
-        return child(ChainEnd.at(parent.header()), 1);
-    }
-
-    private Block child(ChainEnd end, long timeMillis) {
-        return known(end.childBlock(timeMillis, List.of(), List.of(), end.proposer(), null));
-    }
-
-    private Block handing(ChainEnd end, int successor) {
-        return known(end.childBlock(1, List.of(), List.of(), successor, null));
-    }
-
-    private Block known(Block block) {
-        headers.put(block.hash(), block.header());
-        return block;
-    }
-
-    private static Vote vote(Vote.Kind kind, Block block) {
-        return block.header().vote(kind);
-    }
-
-    private static Certificate<Vote> notarization(Block block) {
-        return new Certificate<>(vote(NOTARIZE, block), List.of());
-    }
-
-    private static Nullification opening(long view, Block lock) {
-        var unsigned = Reader.decode(new byte[64], Signature::read);
-        return new Nullification(
-                List.of(new Signed<>(new Nullify(1, view, lock.header().rank()), 1, unsigned)), notarization(lock));
-    }
-
-    private static Commit result(Block block, @Nullable Committee next) {
-        return new Commit(1, block.height(), 1, block.hash(), Hash.ZERO, Hash.ZERO, Hash.ZERO, next);
-    }
-
-    private static Committee committeeWith(PublicKey key) {
-        var members = new ArrayList<>(Batches.committee(4).members());
-        members.set(0, new Member("core-0", 0, "B0", key));
-        return new Committee(1, 1, members);
     }
 }
