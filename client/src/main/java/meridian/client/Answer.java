@@ -9,13 +9,14 @@ import meridian.protocol.operation.Outcome;
 /// @param index its position among that block's operations
 /// @param replayed of a certified answer: the outcome may have been reported before. It is false at most once for an
 ///     id, and unless something fails, exactly once
-public record Answer(Status status, String reason, long height, int index, boolean replayed) {
-    public static Answer certified(Outcome outcome, long height, int index, boolean replayed) {
-        return new Answer(Status.of(outcome), outcome.reason(), height, index, replayed);
+/// @param basis which certificate it rests on. A later answer for the same id may rest on a later one
+public record Answer(Status status, String reason, long height, int index, boolean replayed, Basis basis) {
+    public static Answer certified(Outcome outcome, long height, int index, boolean replayed, Basis basis) {
+        return new Answer(Status.of(outcome), outcome.reason(), height, index, replayed, basis);
     }
 
     public static Answer uncertified(Status status, String reason) {
-        return new Answer(status, reason, 0, 0, false);
+        return new Answer(status, reason, 0, 0, false, Basis.NONE);
     }
 
     /// What this means for an operation of which another attempt may still apply: see [Attempts].

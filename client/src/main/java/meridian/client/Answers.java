@@ -17,8 +17,10 @@ public interface Answers {
 
     boolean replayed(int position);
 
+    Basis basis(int position);
+
     default Answer get(int position) {
-        return new Answer(status(position), reason(position), height(position), index(position), replayed(position));
+        return new Answer(status(position), reason(position), height(position), index(position), replayed(position), basis(position));
     }
 
     default List<Answer> toList() {

@@ -10,6 +10,7 @@ package meridian.client;
 /// @param chainBatches how long that chain is known to be
 /// @param waitingOperations accepted, but not yet signed
 /// @param batchesInFlight signed, but not yet certified
+/// @param earlyCertificates those that callers were answered from, and that no COMMIT certificate has followed yet
 public record GatewayStatus(
         GatewayState state,
         String problem,
@@ -19,7 +20,8 @@ public record GatewayStatus(
         long indexedBatches,
         long chainBatches,
         int waitingOperations,
-        int batchesInFlight) {
+        int batchesInFlight,
+ int earlyCertificates) {
     public boolean canPay() {
         return problem.isEmpty();
     }

@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import meridian.client.Basis;
 import java.util.HashSet;
 import java.util.UUID;
 import meridian.client.Reasons;
@@ -136,7 +137,7 @@ final class Admission {
     }
 
     private void tell(Outcome outcome, long height, int index) {
-        submission.certify(position, outcome, height, index, !untold.take(height, index));
+        submission.certify(position, outcome, height, index, !untold.take(height, index), Basis.COMMIT);
     }
 
     /// A plain cancel gets the outcome of whatever holds its id, and any other kind gets that of a cancel. But a cancel

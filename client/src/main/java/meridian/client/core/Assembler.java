@@ -5,19 +5,20 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
-import meridian.protocol.message.ClientMessage.Executed;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.message.ClientMessage.Executed.Push;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
-import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Tally;
+import org.jspecify.annotations.Nullable;
 
-/// Builds certificates from the COMMITs that members push, and releases the results that came with them. Any 2f+1
-/// members will do, and one honest copy of the results.
+/// Builds certificates from the OUTCOMEs and COMMITs that members push, and releases the results that came with them.
+/// Any members will do, and one honest copy of the results, whichever statement it came with.
 final class Assembler {
     /// A height with no certificate by now is recovered by asking.
     private static final long PATIENCE_NANOS = 1_000_000_000;
@@ -27,51 +28,75 @@ final class Assembler {
 
     private static final int PROOF_BYTES = 768;
 
+    /// Gets valid certificates, with proofs that a member claims are in them.
+    interface Listener {
+        /// Whether anyone waits who takes an answer from an early certificate.
+        boolean wantsEarly();
+
+        void pushedEarly(Certificate<Outcome> certificate, List<BatchProof> proofs);
+
+        void pushed(Certificate<Commit> certificate, List<BatchProof> proofs);
+    }
+
     private record Position(long epoch, long height) {
         static Position of(Commit commit) {
             return new Position(commit.epoch(), commit.height());
         }
     }
 
-    private record Push(String member, Executed.Push message, long bytes) {}
+    private record Held(String member, Push push, long bytes) {}
 
-    private record Round(long openedNanos, Tally<Commit> tally, List<Push> pushes) {}
+    private final class Round {
+        final long openedNanos = loop.nanoTime();
+        final List<Held> held = new ArrayList<>();
+        final Tally<Commit> commits;
+        final EarlyTally outcomes;
+        @Nullable
+        Certificate<Outcome> early;
+
+        Round(Committee committee) {
+            commits = new Tally<>(certificates.epochs().domain(), committee);
+            outcomes = new EarlyTally(unmetered, committee);
+        }
+    }
 
     private final Loop loop;
     private final Certificates certificates;
-    private final BiConsumer<Certificate<Commit>, List<BatchProof>> results;
+    private final Listener listener;
     private final Map<Position, Round> rounds = new LinkedHashMap<>();
     private final Map<String, Long> heldBytes = new HashMap<>();
 
-    /// `results` gets a valid certificate, and proofs that a member claims are in it.
-    Assembler(Loop loop, Certificates certificates, BiConsumer<Certificate<Commit>, List<BatchProof>> results) {
-        this.loop = loop;
+    /// OUTCOMEs are checked when a later one arrives, so a [CheckBudget] would blame the wrong member for them.
+    private final SigningDomain unmetered;
+
+    Assembler(Environment environment, Certificates certificates, Listener listener) {
+        this.loop = environment.loop();
+        this.unmetered = environment.genesis().domain(environment.scheme());
         this.certificates = certificates;
-        this.results = results;
+        this.listener = listener;
     }
 
     boolean awaits(Commit commit) {
         return rounds.containsKey(Position.of(commit));
     }
 
-    void pushed(String sender, Executed.Push message) {
-        if (!(message.signed().statement() instanceof Commit)) return;
-        Signed<Commit> signed = message.signed().as(Commit.class);
-        Commit commit = signed.statement();
+    void pushed(String sender, Push push) {
+        Commit commit = push.signed().statement().commit();
         Committee committee = certificates.epochs().committeeOf(commit.epoch());
-        if (committee == null || committee.seatOf(sender) != signed.seat() || !isInOffice(commit, committee)) return;
+        if (committee == null || committee.seatOf(sender) != push.signed().seat() || !isInOffice(commit, committee))
+            return;
         var known = certificates.at(commit.height());
-        if (known != null) release(known, message);
-        else count(sender, message, committee);
+        if (known != null) release(known, push);
+        else count(sender, push, committee);
     }
 
     /// Settles a height, however its certificate was come by.
     void certified(Certificate<Commit> certificate) {
         Round round = rounds.remove(Position.of(certificate.statement()));
         if (round == null) return;
-        for (Push push : round.pushes) {
-            forget(push);
-            release(certificate, push.message);
+        for (Held each : round.held) {
+            forget(each);
+            release(certificate, each.push);
         }
     }
 
@@ -80,7 +105,7 @@ final class Assembler {
             Round round = open.next();
             if (loop.nanoTime() - round.openedNanos < PATIENCE_NANOS) return;
             open.remove();
-            round.pushes.forEach(this::forget);
+            round.held.forEach(this::forget);
         }
     }
 
@@ -89,27 +114,47 @@ final class Assembler {
                 && commit.height() >= committee.firstHeight();
     }
 
-    private void count(String sender, Executed.Push message, Committee committee) {
+    private void count(String sender, Push push, Committee committee) {
         long bytes = PROOF_BYTES;
-        for (BatchProof proof : message.batches())
+        for (BatchProof proof : push.batches())
             bytes += PROOF_BYTES + proof.outcomes().size();
         if (heldBytes.getOrDefault(sender, 0L) + bytes > HELD_BYTES) return;
         heldBytes.merge(sender, bytes, Long::sum);
-        Round round = rounds.computeIfAbsent(
-                Position.of(message.signed().statement().commit()),
-                _ -> new Round(
-                        loop.nanoTime(), new Tally<>(certificates.epochs().domain(), committee), new ArrayList<>()));
-        round.pushes.add(new Push(sender, message, bytes));
-        var certificate = round.tally.add(message.signed().as(Commit.class));
-        if (certificate != null) certificates.add(certificate);
+        var position = Position.of(push.signed().statement().commit());
+        Round round = rounds.computeIfAbsent(position, _ -> new Round(committee));
+        round.held.add(new Held(sender, push, bytes));
+        if (push.signed().statement() instanceof Commit) {
+            var certificate = round.commits.add(push.signed().as(Commit.class));
+            if (certificate != null) certificates.add(certificate);
+        } else if (position.height > certificates.height() && listener.wantsEarly()) {
+            countEarly(round, push);
+        }
     }
 
-    private void release(Certificate<Commit> certificate, Executed.Push message) {
-        if (message.signed().statement().commit().equals(certificate.statement()))
-            results.accept(certificate, message.batches());
+    private void countEarly(Round round, Push push) {
+        if (round.early != null) {
+            releaseEarly(round.early, push);
+            return;
+        }
+        var certificate = round.outcomes.add(push.signed().as(Outcome.class));
+        if (certificate == null) return;
+        round.early = certificate;
+        for (Held each : round.held) releaseEarly(certificate, each.push);
     }
 
-    private void forget(Push push) {
-        heldBytes.computeIfPresent(push.member, (_, held) -> held == push.bytes ? null : held - push.bytes);
+    private void releaseEarly(Certificate<Outcome> certificate, Push push) {
+        if (hasResultsOf(push, certificate.statement().commit())) listener.pushedEarly(certificate, push.batches());
+    }
+
+    private void release(Certificate<Commit> certificate, Push push) {
+        if (hasResultsOf(push, certificate.statement())) listener.pushed(certificate, push.batches());
+    }
+
+    private static boolean hasResultsOf(Push push, Commit commit) {
+        return !push.batches().isEmpty() && push.signed().statement().commit().equals(commit);
+    }
+
+    private void forget(Held each) {
+        heldBytes.computeIfPresent(each.member, (_, bytes) -> bytes == each.bytes ? null : bytes - each.bytes);
     }
 }

@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import meridian.client.Await;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ final class Callers {
     private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
     private int operations;
+    private int takingEarly;
     private boolean sweepPlanned;
     private long sweepNanos;
 
@@ -47,6 +49,11 @@ final class Callers {
         return operations;
     }
 
+    /// Whether any of them takes an answer from an early certificate.
+    boolean wantEarly() {
+        return takingEarly > 0;
+    }
+
     List<Submission> waiting() {
         return List.copyOf(waiting);
     }
@@ -54,10 +61,10 @@ final class Callers {
     /// Hands a submission back if it is fully answered, and otherwise keeps it until it is or its time runs out.
     void update(Submission submission) {
         if (submission.isAnswered()) {
-            if (waiting.remove(submission)) operations -= submission.size();
+            if (waiting.remove(submission)) count(submission, -1);
             submission.future().complete(submission);
         } else if (waiting.add(submission)) {
-            operations += submission.size();
+            count(submission, 1);
             sweepBy(submission.expiryNanos());
         }
     }
@@ -69,6 +76,11 @@ final class Callers {
 
     void leaveAllPending(String reason) {
         for (var submission : waiting()) leavePending(submission, reason);
+    }
+
+    private void count(Submission submission, int sign) {
+        operations += sign * submission.size();
+        if (submission.await() == Await.FIRST) takingEarly += sign;
     }
 
     private void sweepBy(long deadlineNanos) {

@@ -1,5 +1,8 @@
 package meridian.client.core;
 
+import meridian.protocol.proof.BatchProof;
+import meridian.protocol.proof.Anchor;
+import meridian.protocol.vote.Outcome;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +20,7 @@ import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
 
 /// Wires a gateway's parts together, routes what nodes send, and keeps the periodic work going.
-final class Engine implements Certificates.Listener, Tenure.Listener {
+final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCertificates.Listener {
     private static final System.Logger LOG = System.getLogger(Engine.class.getName());
     private static final Duration TICK = Duration.ofMillis(50);
 
@@ -46,6 +49,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
     private final Fitness fitness;
     private final Nodes nodes;
     private final Queries queries;
+    private final EarlyCertificates early;
+    private final Results results;
     private final Assembler assembler;
     private final Spare spare;
     private final Guests guests;
@@ -65,12 +70,14 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         floor = new Floor(environment, certificates);
         fitness = new Fitness(environment, certificates);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, fitness, queries, proven, this);
-        assembler = new Assembler(loop, certificates, tenure::pushed);
+        early = new EarlyCertificates(environment, certificates, floor, queries, this);
+        results = new Results(tenure, early);
+        assembler = new Assembler(environment, certificates, results);
         spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, this::readHead);
-        reads = new Reads(environment, certificates, queries, tenure, spare);
+        reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         guests = new Guests(environment, tenure, fitness, reads);
         balances = new Balances(loop, certificates, floor, queries);
-        receipts = new Receipts(loop, certificates, queries, proven);
+        receipts = new Receipts(loop, certificates, queries, proven, early);
         rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
@@ -156,8 +163,36 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     @Override
     public void certified(Certificate<Commit> certificate) {
+        early.certified(certificate);
         assembler.certified(certificate);
-        forks.certified(certificate);
+        forks.settled(certificate.statement());
+    }
+
+    @Override
+    public void confirmed(Anchor anchor, List<BatchProof> proofs) {
+        tenure.confirmed(anchor, proofs);
+        receipts.review();
+        if (anchor.earlier() != null) forks.settled(anchor.commit());
+    }
+
+    @Override
+    public void unsettled(Certificate<Outcome> certificate) {
+        forks.unsettled(certificate);
+    }
+
+    @Override
+    public void contradicted(Certificate<Outcome> certificate, Anchor anchor) {
+        forks.found(certificate, anchor);
+    }
+
+    @Override
+    public void voided(Certificate<Outcome> certificate, List<BatchProof> proofs) {
+        LOG.log(
+                Level.ERROR,
+                "a restart ceremony has voided the answers that %s got for height %d: reconcile them"
+                        .formatted(environment.bankName(), certificate.statement().height()));
+        forks.keepVoided(certificate);
+        results.retract(proofs);
     }
 
     @Override
@@ -165,6 +200,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         nodes.update(rosters.current(), next);
         forks.follow(certificates.epochs());
         floor.committeeChanged();
+        early.committeeChanged();
         // Only after the last of a run of handovers, or each would bring the rest again from every member.
         loop.post(() -> {
             if (certificates.epochs().epoch() == next.epoch()) subscribe(nodes.members());
@@ -281,6 +317,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
 
     private void tick() {
         assembler.expire();
+        early.tick();
+        receipts.review();
         balances.expire();
         floor.tick();
         tenure.tick();
@@ -295,6 +333,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
         subscribe(nodes.members());
         Peer.Node gone = nodes.nextGone();
         if (gone != null) environment.network().send(gone, new ClientMessage.Poll(0));
+        early.present();
         spare.poll();
         rosters.poll();
         if (!floor.isKnown() && tenure.isLive()) {
@@ -312,6 +351,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener {
                 tenure.chain().length(),
                 tenure.chain().knownLength(),
                 tenure.outbox().queuedOperations(),
-                tenure.outbox().batchesInFlight());
+                tenure.outbox().batchesInFlight(),
+ early.count());
     }
 }

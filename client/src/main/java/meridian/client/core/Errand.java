@@ -1,5 +1,7 @@
 package meridian.client.core;
 
+import meridian.client.Basis;
+import meridian.client.Await;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,13 +35,14 @@ sealed interface Errand extends Writable {
     /// A caller's write.
     ///
     /// @param answered the positions that have their answers already, and must not be signed
-    record Submit(long number, long timeoutNanos, @Nullable Turn turn, BitSet answered, Bytes operations)
+    record Submit(long number, long timeoutNanos, @Nullable Turn turn, Await await, BitSet answered, Bytes operations)
             implements Errand {
         static Submit read(Reader in) {
             return new Submit(
                     in.u64(),
                     in.u64(),
                     in.optional(turn -> new Turn(readId(turn), turn.optional(Errand::readId))),
+                    in.oneOf(Await.values()),
                     BitSet.valueOf(in.bytes(Gateway.MAX_SUBMISSION)),
                     new Bytes(in.bytes(in.remaining())));
         }
@@ -51,7 +54,7 @@ sealed interface Errand extends Writable {
                 writeId(out, turn.label()).bool(turn.after() != null);
                 if (turn.after() != null) writeId(out, turn.after());
             }
-            out.bytes(answered.toByteArray()).bytes(operations.array());
+            out.u8(await.ordinal()).bytes(answered.toByteArray()).bytes(operations.array());
         }
     }
 
@@ -82,6 +85,7 @@ sealed interface Errand extends Writable {
             return all.status(at) == all.status(at - 1)
                     && all.reason(at).equals(all.reason(at - 1))
                     && all.replayed(at) == all.replayed(at - 1)
+                    && all.basis(at) == all.basis(at - 1)
                     && all.height(at) == all.height(at - 1)
                     && (!all.status(at).isCertified() || all.index(at) == all.index(at - 1) + 1);
         }
@@ -127,12 +131,12 @@ sealed interface Errand extends Writable {
     }
 
     private static Answer readAnswer(Reader in) {
-        return new Answer(in.oneOf(Status.values()), in.text(MAX_REASON_BYTES), in.u64(), in.u32(), in.bool());
+        return new Answer(in.oneOf(Status.values()), in.text(MAX_REASON_BYTES), in.u64(), in.u32(), in.bool(), in.oneOf(Basis.values()));
     }
 
     private static Writer writeAnswer(Writer out, Answer answer) {
         out.u8(answer.status().ordinal()).text(answer.reason());
-        return out.u64(answer.height()).u32(answer.index()).bool(answer.replayed());
+        return out.u64(answer.height()).u32(answer.index()).bool(answer.replayed()).u8(answer.basis().ordinal());
     }
 
     private static UUID readId(Reader in) {

@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.LongFunction;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,10 +23,14 @@ import meridian.protocol.port.Network;
 ///
 /// Any 2f+1 of them include an honest signer of every certificate, so the highest of their reports is at or above all
 /// that was certified when the poll was sent. That rests on no clock, and not on which gateway writes. A liar may
-/// report a height that never comes, so one counts only once it is certified or f+1 members have reached it.
+/// report a height that never comes, so one counts only once it is certified or f+1 members have reached it. Even
+/// they report blocks that a new view may drop, so a read that waits long for such a height polls again.
 final class Floor {
     /// While a poll is unanswered, reads gather for this long to share the next.
     private static final long GATHERING_NANOS = 5_000_000;
+
+    /// Longer than a block takes from its first vote to a standby.
+    private static final long DOUBT_NANOS = 200_000_000;
 
     private static final int MAX_ROUNDS = 32;
     private static final int MAX_WAITING = 65_536;
@@ -36,10 +41,24 @@ final class Floor {
     /// @param reports each member's first since this poll, which is its lowest
     private record Round(long number, Map<String, Long> reports, List<Waiter> waiters) {}
 
+    /// A read at a polled height that has no certificate yet.
+    private record Hopeful<T>(
+            long height,
+            long sinceNanos,
+            long minHeight,
+            long deadlineNanos,
+            LongFunction<CompletableFuture<T>> read,
+            CompletableFuture<T> result) {
+        Hopeful<T> at(long nextHeight, long nowNanos) {
+            return new Hopeful<>(nextHeight, nowNanos, minHeight, deadlineNanos, read, result);
+        }
+    }
+
     private final Loop loop;
     private final Network network;
     private final Certificates certificates;
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+    private final ArrayDeque<Hopeful<?>> hopefuls = new ArrayDeque<>();
     private final Map<String, Long> latestReports = new HashMap<>();
     private final Backoff silence = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
     private List<Waiter> gathered = new ArrayList<>();
@@ -48,7 +67,8 @@ final class Floor {
     private long nextPollNanos;
     private boolean pollPlanned;
     private long ofEarlierLives = UNKNOWN;
-    private long highestConfirmed;
+    private long lastConfirmed;
+    private long highestEarly;
     private long highestReturned;
 
     Floor(Environment environment, Certificates certificates) {
@@ -60,10 +80,21 @@ final class Floor {
         nextPollNanos = loop.nanoTime();
     }
 
-    /// The floor of a read that begins now. A caller who gives `minHeight` knows its bank's, so the members are asked
-    /// only once in a life, for what this gateway returned before.
-    CompletableFuture<Long> of(long minHeight, long deadlineNanos) {
-        if (minHeight > 0 && isKnown()) return completedFuture(Math.max(minHeight, ofThisGateway()));
+    /// Runs a read that begins now at its floor. A caller who gives `minHeight` knows its bank's, so the members are
+    /// asked only once in a life, for what this gateway returned before.
+    <T> CompletableFuture<T> above(long minHeight, long deadlineNanos, LongFunction<CompletableFuture<T>> read) {
+        var floor = minHeight > 0 && isKnown()
+                ? completedFuture(Math.max(minHeight, ofThisGateway()))
+                : polled(minHeight, deadlineNanos);
+        return floor.thenCompose(height -> {
+            CompletableFuture<T> result = read.apply(height);
+            if (height > Math.max(minHeight, certifiedHeight()))
+                hopefuls.add(new Hopeful<>(height, loop.nanoTime(), minHeight, deadlineNanos, read, result));
+            return result;
+        });
+    }
+
+    private CompletableFuture<Long> polled(long minHeight, long deadlineNanos) {
         return confirm(deadlineNanos).thenApply(confirmed -> Math.max(confirmed, Math.max(minHeight, ofThisGateway())));
     }
 
@@ -74,12 +105,22 @@ final class Floor {
 
     /// Whether the ledger is at this height or an honest member has reached it.
     boolean isReached(long height) {
-        return height <= Math.max(highestConfirmed, ofThisGateway());
+        return height <= Math.max(lastConfirmed, ofThisGateway());
     }
 
-    /// A caller was given this height on other grounds than a certificate that [Certificates] holds.
+    /// The highest height that is known to have a certificate of any kind.
+    long certifiedHeight() {
+        return Math.max(certificates.height(), Math.max(highestEarly, highestReturned));
+    }
+
+    /// A caller was given this height on other grounds than a certificate that this gateway holds.
     void returned(long height) {
         highestReturned = Math.max(highestReturned, height);
+    }
+
+    /// The height of the highest early certificate that is held, or 0.
+    void heldEarly(long height) {
+        highestEarly = height;
     }
 
     /// A height at or above every one that is certified now.
@@ -120,6 +161,7 @@ final class Floor {
     }
 
     void tick() {
+        while (!hopefuls.isEmpty() && isDue(hopefuls.element())) doubt(hopefuls.remove());
         if (waiting == 0) return;
         settle();
         long now = loop.nanoTime();
@@ -134,8 +176,23 @@ final class Floor {
         fail(_ -> true, cause);
     }
 
+    private boolean isDue(Hopeful<?> hopeful) {
+        return hopeful.result.isDone() || loop.nanoTime() - hopeful.sinceNanos >= DOUBT_NANOS;
+    }
+
+    /// A later poll serves an earlier read as well, so if its floor is lower, the read is also tried there.
+    private <T> void doubt(Hopeful<T> hopeful) {
+        if (hopeful.result.isDone() || hopeful.height <= Math.max(hopeful.minHeight, certifiedHeight())) return;
+        var _ = polled(hopeful.minHeight, hopeful.deadlineNanos).thenAccept(height -> {
+            if (height < hopeful.height && !hopeful.result.isDone()) {
+                var _ = hopeful.read.apply(height).thenAccept(hopeful.result::complete);
+            }
+            hopefuls.add(hopeful.at(Math.min(height, hopeful.height), loop.nanoTime()));
+        });
+    }
+
     private long ofThisGateway() {
-        return Math.max(certificates.height(), Math.max(ofEarlierLives, highestReturned));
+        return Math.max(certifiedHeight(), ofEarlierLives);
     }
 
     private void planPoll() {
@@ -167,11 +224,11 @@ final class Floor {
         while (!rounds.isEmpty() && rounds.element().reports.size() >= committee.quorum()) {
             long height = sorted(rounds.element().reports)[committee.quorum() - 1];
             long vouched = sorted(latestReports)[latestReports.size() - 1 - committee.faults()];
-            if (height > Math.max(vouched, certificates.height())) return;
+            if (height > Math.max(vouched, certifiedHeight())) return;
             List<Waiter> waiters = rounds.remove().waiters;
             waiting -= waiters.size();
-            if (!isKnown()) ofEarlierLives = height;
-            highestConfirmed = Math.max(highestConfirmed, height);
+            ofEarlierLives = isKnown() ? Math.min(ofEarlierLives, height) : height;
+            lastConfirmed = height;
             silence.reset();
             waiters.forEach(waiter -> waiter.floor.complete(height));
             if (!gathered.isEmpty()) planPoll();

@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import meridian.protocol.vote.Outcome;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import meridian.protocol.evidence.Charge;
@@ -35,9 +36,18 @@ final class Forks implements Host {
         }
     }
 
+    /// An early certificate that a restart ceremony left out. It halts nothing, but is the bank's proof of its answers.
+    private record Voided(Certificate<Outcome> certificate) implements Kept {
+        @Override
+        public void write(Writer out) {
+            out.put(certificate);
+        }
+    }
+
     private static final Variants<Kept> KEPT = new Variants<Kept>("evidence")
             .with(1, Proof.class, in -> new Proof(Charge.read(in)))
-            .with(2, Forked.class, in -> new Forked(LedgerFork.read(in)));
+            .with(2, Forked.class, in -> new Forked(LedgerFork.read(in)))
+.with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)));
 
     private final GatewayStore store;
     private final Consumer<@Nullable String> halt;
@@ -54,6 +64,7 @@ final class Forks implements Host {
             switch (Reader.decode(stored, KEPT::read)) {
                 case Proof(Charge charge) -> charges.add(charge);
                 case Forked(LedgerFork fork) -> forks.add(fork);
+                case Voided _ -> {}
             }
         }
         long session = environment.random().nextLong();
@@ -71,8 +82,16 @@ final class Forks implements Host {
         witness.start();
     }
 
-    void certified(Certificate<Commit> certificate) {
-        witness.settled(certificate.statement());
+    void settled(Commit result) {
+        witness.settled(result);
+    }
+
+    void unsettled(Certificate<Outcome> certificate) {
+        witness.unsettled(certificate);
+    }
+
+    void keepVoided(Certificate<Outcome> certificate) {
+        keep(new Voided(certificate));
     }
 
     void follow(EpochChain longer) {
@@ -82,6 +101,11 @@ final class Forks implements Host {
     /// Halts before it returns.
     void found(Certificate<Commit> one, Certificate<Commit> other) {
         witness.found(new LedgerFork(one, other));
+    }
+
+    /// Halts before it returns.
+    void found(Certificate<Outcome> early, Anchor ledger) {
+        witness.found(LedgerFork.of(early, ledger));
     }
 
     @Override

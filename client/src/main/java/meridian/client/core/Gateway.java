@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import meridian.client.Await;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -112,11 +113,21 @@ public final class Gateway implements Receiver {
         return submit(List.of(operation), timeout).thenApply(answers -> answers.get(0));
     }
 
+    /// The same, for a caller who says which certificate to wait for.
+    public CompletableFuture<Answer> submit(Operation operation, Await await, Duration timeout) {
+        return submit(List.of(operation), await, timeout).thenApply(answers -> answers.get(0));
+    }
+
     /// Submits operations that apply in this order. An id may repeat.
     ///
     /// @throws IllegalArgumentException if one acts on another bank's account; nothing is submitted then
     public CompletableFuture<Answers> submit(List<? extends Operation> operations, Duration timeout) {
         return submit(Operations.pack(bank(), operations), timeout);
+    }
+
+    /// The same, for a caller who says which certificate to wait for.
+    public CompletableFuture<Answers> submit(List<? extends Operation> operations, Await await, Duration timeout) {
+        return submit(Operations.pack(bank(), operations), null, await, timeout);
     }
 
     /// The bulk form, which allocates nothing for each operation. It completes when every operation has a certified
@@ -132,7 +143,12 @@ public final class Gateway implements Receiver {
 
     /// The same, for one of several writes that must apply in order and are under way together.
     public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Duration timeout) {
-        var submission = Submission.of(packed, turn, loop.nanoTime(), deadlineNanos(timeout));
+        return submit(packed, turn, Await.DEFAULT, timeout);
+    }
+
+    /// The same, for a caller who says which certificate to wait for.
+    public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Await await, Duration timeout) {
+        var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout));
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();
     }
@@ -259,7 +275,7 @@ public final class Gateway implements Receiver {
 
     private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
         return deadline -> engine.reads.whileLive(
-                () -> engine.floor.of(minHeight, deadline).thenCompose(floor -> body.at(floor, deadline)));
+                () -> engine.floor.above(minHeight, deadline, floor -> body.at(floor, deadline)));
     }
 
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {

@@ -11,7 +11,8 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// A gateway's disk: the index of every id on its bank's chain, and the evidence on which it may halt.
+/// A gateway's disk: the index of every id on its bank's chain, its early certificates, and the evidence on
+/// which it may halt.
 ///
 /// The index is a cache. A crash may lose any number of the last additions, as long as the marker goes back with
 /// them. Methods are called on the gateway's loop and must not wait for a write; futures may complete on any thread.
@@ -44,6 +45,8 @@ public interface GatewayStore {
 
     /// Stores proof of cheating, synced before it returns. It outlives [#clear].
     void keepEvidence(byte[] proof);
+
+    EarlyStore early();
 
     /// A point on the bank's chain.
     ///

@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static java.util.Objects.requireNonNull;
 
+import meridian.client.Basis;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,7 +16,6 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
-import meridian.protocol.operation.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /// The operations of one batch and the callers who wait for them, from being gathered until being indexed.
@@ -47,6 +47,11 @@ final class Parcel {
     private long firstNumber;
     private @Nullable Batch batch;
     private @Nullable Link result;
+    private @Nullable Link early;
+    private Basis earlyBasis = Basis.NONE;
+
+    /// The slots whose outcomes a caller has been told, until [Untold] keeps that.
+    private final BitSet told = new BitSet();
 
     Parcel(int expectedBytes, long begunNanos) {
         operations = new byte[expectedBytes];
@@ -131,42 +136,75 @@ final class Parcel {
         return result;
     }
 
+    /// Of either kind.
+    boolean hasCertificate() {
+        return early != null || result != null;
+    }
+
     Answer answerAt(int slot) {
-        if (result == null) return Answer.uncertified(Status.PENDING, "");
-        int index = result.result().firstIndex() + slot;
-        return Answer.certified(result.outcomes().get(slot), result.result().height(), index, true);
+        Link link = result != null ? result : early;
+        if (link == null) return Answer.uncertified(Status.PENDING, "");
+        int index = link.result().firstIndex() + slot;
+        Basis basis = result != null ? Basis.COMMIT : earlyBasis;
+        return Answer.certified(link.outcomes().get(slot), link.result().height(), index, true, basis);
     }
 
-    /// Gives a position of a submission the outcome of a slot, once there is one.
+    /// Gives a position of a submission the outcome of a slot, once there is a certificate that it takes.
     void await(int slot, Submission submission, int position) {
-        if (extendLastRun(slot, submission, position)) return;
-        runs.add(new Run(submission, position, slot));
-        if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
+        if (early != null && submission.takes(earlyBasis)) {
+            tell(early, earlyBasis, slot, submission, position);
+        } else if (!extendLastRun(slot, submission, position)) {
+            runs.add(new Run(submission, position, slot));
+            if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
+        }
     }
 
-    /// Answers its callers. For each slot, the first that still waits is told that it is no replay.
+    /// Answers those of its callers who take an early certificate.
+    void certifiedEarly(Link proven, Basis basis, Callers callers) {
+        early = proven;
+        earlyBasis = basis;
+        hand(answerRuns(proven, basis), callers);
+    }
+
+    /// The early certificate has been declared void.
+    void retractEarly() {
+        early = null;
+    }
+
+    /// Answers the rest of its callers.
     void certified(Link proven, Callers callers) {
         if (result != null) return;
         result = proven;
-        long height = proven.result().height();
-        int firstIndex = proven.result().firstIndex();
+        List<Run> answered = answerRuns(proven, Basis.COMMIT);
         var untold = new BitSet(count);
         untold.set(0, count);
-        for (Run run : runs) {
-            for (int i = 0; i < run.length; i++) {
-                if (run.submission.isAnswered(run.position + i)) continue;
-                int slot = run.slot + i;
-                Outcome outcome = proven.outcomes().get(slot);
-                run.submission.certify(run.position + i, outcome, height, firstIndex + slot, !untold.get(slot));
-                untold.clear(slot);
-            }
+        untold.andNot(told);
+        callers.untold().add(proven.result().height(), proven.result().firstIndex(), untold);
+        hand(answered, callers);
+    }
+
+    private List<Run> answerRuns(Link proven, Basis basis) {
+        var due = new ArrayList<Run>(runs.size());
+        runs.removeIf(run -> run.submission.takes(basis) && due.add(run));
+        for (Run run : due) {
+            for (int i = 0; i < run.length; i++) tell(proven, basis, run.slot + i, run.submission, run.position + i);
         }
-        callers.untold().add(height, firstIndex, untold);
-        for (Run run : runs) {
+        return due;
+    }
+
+    /// For each slot, the first caller that still waits is told that it is no replay.
+    private void tell(Link proven, Basis basis, int slot, Submission submission, int position) {
+        if (submission.isAnswered(position)) return;
+        int index = proven.result().firstIndex() + slot;
+        submission.certify(position, proven.outcomes().get(slot), proven.result().height(), index, told.get(slot), basis);
+        told.set(slot);
+    }
+
+    private void hand(List<Run> answered, Callers callers) {
+        for (Run run : answered) {
             callers.certified(run.submission, run.length, sealedNanos, signedNanos);
             if (run.submission.isAnswered()) callers.update(run.submission);
         }
-        runs.clear();
     }
 
     private boolean extendLastRun(int slot, Submission submission, int position) {

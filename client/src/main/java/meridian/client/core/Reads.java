@@ -3,6 +3,7 @@ package meridian.client.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import meridian.client.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -33,12 +34,14 @@ final class Reads {
     private final int bank;
     private final Loop loop;
     private final Certificates certificates;
+    private final Floor floor;
     private final Queries queries;
     private final Tenure tenure;
     private final Spare spare;
     private final List<CompletableFuture<Boolean>> paused = new ArrayList<>();
 
-    Reads(Environment environment, Certificates certificates, Queries queries, Tenure tenure, Spare spare) {
+    Reads(Environment environment, Certificates certificates, Floor floor, Queries queries, Tenure tenure, Spare spare) {
+        this.floor = floor;
         this.spare = spare;
         this.bank = environment.bank();
         this.loop = environment.loop();
@@ -109,11 +112,13 @@ final class Reads {
     }
 
     CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
-        return reach(minHeight, deadlineNanos).thenCompose(_ -> page(fromHeight, fromIndex, deadlineNanos));
+        return page(fromHeight, fromIndex, minHeight, deadlineNanos)
+                .thenCompose(feed -> reach(minHeight, deadlineNanos)
+                        .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
     }
 
-    private CompletableFuture<Feed> page(long fromHeight, int fromIndex, long deadlineNanos) {
-        long floor = floor(fromHeight - 1);
+    private CompletableFuture<Feed> page(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
+        long floor = floor(Math.max(minHeight, fromHeight - 1));
         var question = new Question.Feed(fromHeight, floor);
         return queries.ask(question, Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Feed(var page)) || page.bank() != bank) return null;
@@ -135,8 +140,12 @@ final class Reads {
         woken.forEach(pause -> pause.complete(true));
     }
 
+    /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
     Lookup find(UUID id) {
-        return tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
+        Lookup found = tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
+        Answer answer = found.answer();
+        boolean isCertified = answer != null && answer.status().isCertified();
+        return isCertified ? new Lookup(answer, found.kind(), floor.certifiedHeight()) : found;
     }
 
     private long floor(long minHeight) {

@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +25,16 @@ final class Receipts {
     private final Certificates certificates;
     private final Queries queries;
     private final ProvenBatches proven;
+    private final EarlyCertificates early;
     private final ArrayDeque<Want> waiting = new ArrayDeque<>();
+
+    /// Those of batches that were certified early, whose COMMITs are about to bring them into memory.
+    private final List<Want> ahead = new ArrayList<>();
+
     private int fetching;
 
-    Receipts(Loop loop, Certificates certificates, Queries queries, ProvenBatches proven) {
+    Receipts(Loop loop, Certificates certificates, Queries queries, ProvenBatches proven, EarlyCertificates early) {
+        this.early = early;
         this.loop = loop;
         this.certificates = certificates;
         this.queries = queries;
@@ -35,16 +42,31 @@ final class Receipts {
     }
 
     CompletableFuture<Receipt> at(long height, int index, long deadlineNanos) {
-        if (waiting.size() >= MAX_WAITING) {
+        if (waiting.size() + ahead.size() >= MAX_WAITING) {
             return CompletableFuture.failedFuture(new UnavailableException("too many receipts are wanted"));
         }
         var want = new Want(height, index, deadlineNanos, new CompletableFuture<>());
-        if (!serveFromMemory(want)) waiting.add(want);
+        if (early.holds(height)) ahead.add(want);
+        else if (!serveFromMemory(want)) waiting.add(want);
         fetchMore();
         return want.future;
     }
 
+    /// Goes on with those that wait for COMMITs no longer, or have run out of time.
+    void review() {
+        if (ahead.isEmpty()) return;
+        long now = loop.nanoTime();
+        var due = new ArrayList<Want>();
+        ahead.removeIf(want -> (!early.holds(want.height) || want.deadlineNanos - now <= 0) && due.add(want));
+        for (Want want : due) {
+            if (!serveFromMemory(want)) waiting.add(want);
+        }
+        fetchMore();
+    }
+
     void failAll(String cause) {
+        waiting.addAll(ahead);
+        ahead.clear();
         var failed = List.copyOf(waiting);
         waiting.clear();
         failed.forEach(want -> want.future.completeExceptionally(new UnavailableException(cause)));

@@ -2,6 +2,8 @@ package meridian.client.core;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import meridian.client.Basis;
+import meridian.client.Await;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answers;
@@ -28,14 +30,17 @@ final class Submission implements Answers {
     private final long[] heights;
     private final int[] indexes;
     private final boolean[] replays;
+    private final Basis[] bases;
     private final byte[] operations;
+    private final Await await;
     private final @Nullable Turn turn;
     private int unanswered;
     private boolean hasOpenAnswer;
     private boolean isForwarded;
 
-    private Submission(byte[] operations, int count, @Nullable Turn turn, long calledNanos, long deadlineNanos) {
+    private Submission(byte[] operations, int count, @Nullable Turn turn, Await await, long calledNanos, long deadlineNanos) {
         this.turn = turn;
+        this.await = await;
         this.operations = operations;
         this.calledNanos = calledNanos;
         this.deadlineNanos = deadlineNanos;
@@ -44,11 +49,12 @@ final class Submission implements Answers {
         heights = new long[count];
         indexes = new int[count];
         replays = new boolean[count];
+        bases = new Basis[count];
         unanswered = count;
     }
 
     /// Checks on the caller's thread that the operations can be put into batches.
-    static Submission of(byte[] operations, @Nullable Turn turn, long calledNanos, long deadlineNanos) {
+    static Submission of(byte[] operations, @Nullable Turn turn, Await await, long calledNanos, long deadlineNanos) {
         int count = 0;
         int groupCount = 0;
         int groupStart = 0;
@@ -67,7 +73,7 @@ final class Submission implements Answers {
         } catch (MalformedException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
-        return new Submission(operations, count, turn, calledNanos, deadlineNanos);
+        return new Submission(operations, count, turn, await, calledNanos, deadlineNanos);
     }
 
     CompletableFuture<Answers> future() {
@@ -105,6 +111,14 @@ final class Submission implements Answers {
         return turn;
     }
 
+    Await await() {
+        return await;
+    }
+
+    boolean takes(Basis basis) {
+        return await == Await.FIRST || basis == Basis.COMMIT;
+    }
+
     /// Whether its caller is told to send some of it again.
     boolean hasOpenAnswer() {
         return hasOpenAnswer;
@@ -125,15 +139,16 @@ final class Submission implements Answers {
         return answered;
     }
 
-    void certify(int position, Outcome outcome, long height, int index, boolean replayed) {
-        certify(position, Status.of(outcome), outcome.reason(), height, index, replayed);
+    void certify(int position, Outcome outcome, long height, int index, boolean replayed, Basis basis) {
+        certify(position, Status.of(outcome), outcome.reason(), height, index, replayed, basis);
     }
 
-    void certify(int position, Status status, String reason, long height, int index, boolean replayed) {
+    void certify(int position, Status status, String reason, long height, int index, boolean replayed, Basis basis) {
         if (isAnswered(position)) return;
         heights[position] = height;
         indexes[position] = index;
         replays[position] = replayed;
+        bases[position] = basis;
         answer(position, status, reason);
     }
 
@@ -178,5 +193,10 @@ final class Submission implements Answers {
     @Override
     public boolean replayed(int position) {
         return replays[position];
+    }
+
+    @Override
+    public Basis basis(int position) {
+        return statuses[position].isCertified() ? bases[position] : Basis.NONE;
     }
 }

@@ -5,6 +5,8 @@ import static meridian.client.GatewayState.SPARE;
 import static meridian.client.GatewayState.SUPERSEDED;
 import static meridian.client.GatewayState.WRITING;
 
+import java.util.function.Predicate;
+import meridian.client.Basis;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.HashMap;
@@ -162,7 +164,7 @@ final class Tenure implements BankChain.Listener {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
             if (entry != null)
                 return new Lookup(
-                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true), entry.kind(), asOf);
+                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT), entry.kind(), asOf);
         } catch (DamagedIndexException e) {
             indexFailed(e);
         }
@@ -237,20 +239,29 @@ final class Tenure implements BankChain.Listener {
 
     /// Takes what a member claims is in a certified block.
     void pushed(Certificate<Commit> certificate, List<BatchProof> proofs) {
+        take(Anchor.of(certificate), proofs, proof -> proof.isIn(certificate.statement()));
+    }
+
+    /// Takes results that are known to be in the anchor's commit.
+    void confirmed(Anchor anchor, List<BatchProof> proofs) {
+        take(anchor, proofs, _ -> true);
+    }
+
+    private void take(Anchor anchor, List<BatchProof> proofs, Predicate<BatchProof> isIn) {
         for (BatchProof proof : proofs) {
             BatchResult result = proof.result();
             if (!isLive() || result.sequence() <= chain.length() || !result.isApplied()) continue;
             Parcel parcel = outbox.inFlight(result.batch());
             boolean news = parcel == null ? result.sequence() > chain.knownLength() : parcel.result() == null;
-            if (!news || result.bank() != environment.bank() || !proof.isIn(certificate.statement())) continue;
+            if (!news || result.bank() != environment.bank() || !isIn.test(proof)) continue;
             chain.sawLength(result.sequence());
             if (parcel == null) {
                 sawAnotherWriter |= state == WRITING;
                 chain.probe();
             } else {
-                proven.add(parcel.batch(), proof, Anchor.of(certificate));
+                proven.add(parcel.batch(), proof, anchor);
                 parcel.certified(new Link(parcel.batch(), result, proof.outcomes()), writes.callers());
-                land(certificate);
+                land(anchor.certificate());
             }
         }
         outbox.flush();

@@ -2,6 +2,7 @@ package meridian.client.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import meridian.client.core.EarlyStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -56,6 +57,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     private final FolderLock lock;
     private final EvidenceFolder evidenceFolder;
     private final List<byte[]> evidence;
+    private final EarlyFile early;
     private final IndexSummary atStart;
     private final ScheduledThreadPoolExecutor writer;
 
@@ -69,7 +71,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Null while the index is being cleared.
     private volatile @Nullable IdTable readable;
 
-    private RocksStore(RocksResources resources, Path folder, FolderLock lock, List<byte[]> evidence, IdTable table) {
+    private RocksStore(RocksResources resources, Path folder, FolderLock lock, List<byte[]> evidence, IdTable table) throws IOException {
         this.resources = resources;
         this.folder = folder;
         this.lock = lock;
@@ -81,6 +83,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         writer = new ScheduledThreadPoolExecutor(
                 1,
                 Thread.ofPlatform().name("id-index-" + atStart.bank()).daemon().factory());
+        early = new EarlyFile(folder, writer);
         writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         // The banks of a process start together, and should not all flush together.
         long firstMillis = ThreadLocalRandom.current().nextLong(FLUSH_MILLIS);
@@ -97,11 +100,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             IdTable table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
             try {
                 requireOwner(table.summary(), folder, ledger, bank);
-            } catch (StartupException e) {
+                return new RocksStore(resources, folder, lock, evidence, table);
+            } catch (IOException | StartupException e) {
                 table.close();
                 throw e;
             }
-            return new RocksStore(resources, folder, lock, evidence, table);
         } catch (IOException | RocksDBException | StartupException e) {
             lock.close();
             if (e instanceof StartupException named) throw named;
@@ -220,6 +223,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
+    public EarlyStore early() {
+        return early;
+    }
+
+    @Override
     public synchronized List<byte[]> evidence() {
         return List.copyOf(evidence);
     }
@@ -238,7 +246,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     @Override
     public void close() {
         var closed = new CompletableFuture<Void>();
-        later(closed, () -> table.close());
+        later(closed, () -> {
+ try (early) {
+ table.close();
+}
+});
         writer.shutdown();
         closed.join();
         lock.close();

@@ -1,5 +1,7 @@
 package meridian.gateway.api;
 
+import meridian.server.http.HttpError;
+import meridian.client.Await;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
@@ -19,8 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// One request, and who made it.
 record Call(Caller caller, Request request) {
     static final Set<String> READ_PARAMETERS = Set.of("min_height", "timeout_ms");
-    static final Set<String> WRITE_PARAMETERS = Set.of("receipts", "timeout_ms");
-    static final Set<String> ARRAY_PARAMETERS = Set.of("receipts", "timeout_ms", "label", "after");
+    static final Set<String> WRITE_PARAMETERS = Set.of("await", "receipts", "timeout_ms");
+    static final Set<String> ARRAY_PARAMETERS = Set.of("await", "receipts", "timeout_ms", "label", "after");
 
     private static final long WRITE_MILLIS = 10_000;
     private static final long READ_MILLIS = 2_000;
@@ -60,6 +62,15 @@ record Call(Caller caller, Request request) {
 
     Duration writeTimeout() {
         return Duration.ofMillis(request.queryNumber("timeout_ms", WRITE_MILLIS, MAX_MILLIS));
+    }
+
+    Await await() {
+        String label = request.query("await");
+        if (label == null) return Await.DEFAULT;
+        for (Await await : Await.values()) {
+            if (await.label().equals(label)) return await;
+        }
+        throw new HttpError(400, "bad_parameter", "'await' is first or commit");
     }
 
     @Nullable

@@ -32,12 +32,12 @@ final class IsoRoutes {
     private IsoRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/pacs.008", List.of(Scope.PAY), Set.of("timeout_ms"), IsoRoutes::pay);
+        api.add("POST", "/v1/pacs.008", List.of(Scope.PAY), Set.of("await", "timeout_ms"), IsoRoutes::pay);
         api.add(
                 "POST",
                 "/v1/pacs.008/transactions",
                 List.of(Scope.PAY),
-                Set.of("timeout_ms", "label", "after"),
+                Set.of("await", "timeout_ms", "label", "after"),
                 IsoRoutes::payTranslated);
         api.add("POST", "/v1/directory/reload", Set.of(), IsoRoutes::reload);
     }
@@ -76,12 +76,13 @@ final class IsoRoutes {
                 System::nanoTime,
                 call.request().thread());
         long startNanos = System.nanoTime();
-        return settler.settle(instructions, rejecting, call.turn(), call.writeTimeout())
+        return settler.settle(instructions, rejecting, call.turn(), call.await(), call.writeTimeout())
                 .thenApply(settlements -> {
                     call.tenant()
                             .countAnswers(
                                     settlements.size(),
                                     i -> settlements.get(i).answer().status(),
+ i -> settlements.get(i).answer().basis(),
                                     startNanos);
                     return render.apply(settlements);
                 });

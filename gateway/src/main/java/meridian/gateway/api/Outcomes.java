@@ -1,5 +1,6 @@
 package meridian.gateway.api;
 
+import meridian.client.Await;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,9 @@ final class Outcomes {
         Duration timeout = call.writeTimeout();
         Turn turn = call.turn();
         boolean withReceipts = call.request().queryFlag("receipts");
+        Await asked = call.await();
+        // A receipt holds the COMMIT certificate.
+        Await await = withReceipts ? Await.COMMIT : asked;
         int invalidCount = orders.all().size() - orders.valid().count();
         call.request().chargeFor(invalidCount * BYTES_OF_AN_INVALID_ELEMENT);
         call.tenant().countInvalid(invalidCount);
@@ -73,7 +77,7 @@ final class Outcomes {
                     invalid(orders.all().getFirst().id(), invalid));
         long startNanos = System.nanoTime();
         return call.gateway()
-                .submit(orders.valid().packed(), turn, timeout)
+                .submit(orders.valid().packed(), turn, await, timeout)
                 .thenComposeAsync(
                         answers -> {
                             call.tenant().countAnswers(answers, startNanos);

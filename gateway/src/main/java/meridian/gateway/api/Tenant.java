@@ -1,5 +1,7 @@
 package meridian.gateway.api;
 
+import java.util.List;
+import meridian.client.Basis;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ public final class Tenant {
     private final Path paymentKeyFile;
     private final Path gatewayKeyFile;
     private final AtomicLongArray outcomes = new AtomicLongArray(Status.values().length);
+    private final AtomicLongArray certificates = new AtomicLongArray(Basis.values().length);
     private final Timer writes;
     private final DirectoryFile directory;
     private final SaltKeys saltKeys;
@@ -57,6 +60,13 @@ public final class Tenant {
             Tags tags = bank.and("status", status.label());
             metrics.counter("gateway.outcomes", "Answers to HTTP writes", tags, () -> outcomes.get(status.ordinal()));
         }
+        for (Basis basis : List.of(Basis.VOTED, Basis.LOCKED, Basis.COMMIT)) {
+            metrics.counter(
+                    "gateway.certified",
+                    "Certified answers to HTTP writes, by what they rest on",
+                    bank.and("certificate", basis.label()),
+                    () -> certificates.get(basis.ordinal()));
+        }
         for (GatewayState state : GatewayState.values()) {
             Tags tags = bank.and("state", state.label());
             gauge(metrics, "state", "1 for the state that it is in", tags, now -> now.state() == state ? 1 : 0);
@@ -64,6 +74,7 @@ public final class Tenant {
         gauge(metrics, "can.pay", "1 while the bank can pay here", bank, now -> now.canPay() ? 1 : 0);
         gauge(metrics, "quorum", "1 while certificates arrive", bank, now -> now.quorum() ? 1 : 0);
         gauge(metrics, "height", "The highest certified height seen", bank, GatewayStatus::height);
+        gauge(metrics, "early.certificates", "Still waiting for their COMMITs", bank, GatewayStatus::earlyCertificates);
         gauge(metrics, "waiting.operations", "Accepted and not yet signed", bank, GatewayStatus::waitingOperations);
         gauge(metrics, "inflight.batches", "Signed and not yet certified", bank, GatewayStatus::batchesInFlight);
         gauge(
@@ -121,13 +132,15 @@ public final class Tenant {
     }
 
     void countAnswers(Answers answers, long startNanos) {
-        countAnswers(answers.size(), answers::status, startNanos);
+        countAnswers(answers.size(), answers::status, answers::basis, startNanos);
     }
 
-    void countAnswers(int count, IntFunction<Status> statuses, long startNanos) {
+    void countAnswers(int count, IntFunction<Status> statuses, IntFunction<Basis> bases, long startNanos) {
         writes.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        for (int i = 0; i < count; i++)
+        for (int i = 0; i < count; i++) {
             outcomes.incrementAndGet(statuses.apply(i).ordinal());
+            certificates.incrementAndGet(bases.apply(i).ordinal());
+        }
     }
 
     void countInvalid(int count) {

@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import meridian.client.Basis;
 import java.util.OptionalInt;
 import meridian.client.Answer;
 import meridian.client.Reasons;
@@ -68,7 +69,8 @@ final class Likeness {
         return mapped == null || mapped.equals(stored);
     }
 
+    /// What was stored is known from a receipt, and so from the COMMIT certificate.
     private static Answer replayed(Answer outcome, String reason) {
-        return new Answer(outcome.status(), reason, outcome.height(), outcome.index(), true);
+        return new Answer(outcome.status(), reason, outcome.height(), outcome.index(), true, Basis.COMMIT);
     }
 }

@@ -12,6 +12,7 @@ import meridian.gateway.iso.Message.References;
 /// Writes the status report, pacs.002.001.10, for the transactions of one document.
 public final class Pacs002 {
     private static final String[] REASON = {"Rsn", "Cd"};
+    private static final String[] CERTIFICATE = {"SplmtryData", "Envlp", "Crt"};
     private static final String ONLY_STORED_FIELDS =
             "This id was paid earlier, with these accounts and this amount. The ledger holds no more to compare.";
 
@@ -69,6 +70,7 @@ public final class Pacs002 {
         xml.text("AcctSvcrRef", settlement.salt());
         if (answer.status().isCertified()) {
             xml.text("ClrSysRef", Ids.position(answer.height(), answer.index()));
+            xml.nested(CERTIFICATE, answer.basis().label());
         }
         xml.close();
     }

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import meridian.client.Await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,11 +54,11 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
 
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
-            List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Duration timeout) {
+            List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
         long deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
         Twins.Round round = (some, own) -> {
             var attempt = new Attempt(this, some, rejecting, deadlineNanos);
-            return gateway.submit(attempt.operations(), own, attempt.timeLeft())
+            return gateway.submit(attempt.operations(), own, await, attempt.timeLeft())
                     .thenComposeAsync(attempt::answered, executor);
         };
         return new Twins(instructions, turn, round).settle();

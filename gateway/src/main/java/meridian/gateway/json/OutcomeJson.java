@@ -1,5 +1,6 @@
 package meridian.gateway.json;
 
+import meridian.client.Basis;
 import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Reasons;
@@ -9,7 +10,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/// Writes the fields of an outcome into an object that the caller opens and closes. Every outcome has all six, with
+/// Writes the fields of an outcome into an object that the caller opens and closes. Every outcome has all seven, with
 /// `null` for those that do not apply. A refusal adds `scope`.
 public final class OutcomeJson {
     private OutcomeJson() {}
@@ -26,6 +27,7 @@ public final class OutcomeJson {
             json.writeNullProperty("index");
         }
         json.writeBooleanProperty("replayed", answer.replayed());
+        json.writeStringProperty("certificate", answer.basis() == Basis.NONE ? null : answer.basis().label());
         if (answer.status() == Status.REFUSED) json.writeStringProperty("scope", "attempt");
     }
 
@@ -49,6 +51,8 @@ public final class OutcomeJson {
         long height = 0;
         int index = 0;
         boolean replayed = false;
+        // A gateway that does not say has waited for the COMMITs.
+        Basis basis = Basis.COMMIT;
         for (String field; (field = json.nextName()) != null; ) {
             if (json.nextToken() == JsonToken.VALUE_NULL) continue;
             switch (field) {
@@ -57,10 +61,11 @@ public final class OutcomeJson {
                 case "height" -> height = json.getLongValue();
                 case "index" -> index = json.getIntValue();
                 case "replayed" -> replayed = json.getBooleanValue();
+                case "certificate" -> basis = Basis.labelled(json.getString());
                 default -> json.skipChildren();
             }
         }
-        return new Answer(status, reason, height, index, replayed);
+        return new Answer(status, reason, height, index, replayed, status.isCertified() ? basis : Basis.NONE);
     }
 
     /// The HTTP status of a request for this one outcome.

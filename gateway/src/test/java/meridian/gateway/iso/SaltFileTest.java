@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import meridian.client.Basis;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ class SaltFileTest {
         var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null, null);
         Seal seal = SaltFile.open("B01", newKeyIn(old)).seal(CONTENT);
         var stored = new Operation.Transfer(sent.id(), from, from, 5, Operation.NO_DEADLINE, seal.reference(), false);
-        var applied = Answer.certified(Outcome.APPLIED, 7, 0, true);
+        var applied = Answer.certified(Outcome.APPLIED, 7, 0, true, Basis.COMMIT);
         Path key = newKeyIn(fresh);
         assertEquals(
                 "pending (salt_key_missing)",

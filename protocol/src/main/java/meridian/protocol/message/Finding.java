@@ -25,7 +25,8 @@ public sealed interface Finding extends Writable {
             .with(3, Chain.class, Chain::read)
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
-            .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)));
+            .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)))
+.with(7, ResultAt.class, _ -> new ResultAt());
 
     record Head(BankProof proof) implements Finding {
         @Override
@@ -82,6 +83,12 @@ public sealed interface Finding extends Writable {
         public void write(Writer out) {
             out.put(page);
         }
+    }
+
+    /// The reply's anchor is the whole answer.
+    record ResultAt() implements Finding {
+        @Override
+        public void write(Writer out) {}
     }
 
     /// The roster, and the hash of the rest of the membership state: see [Roster#hashWith].

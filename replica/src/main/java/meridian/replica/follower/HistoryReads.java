@@ -85,6 +85,11 @@ final class HistoryReads {
                         null));
     }
 
+    void resultAt(Asker asker, Question.ResultAt question) {
+        var found = new Found(question.height(), new Finding.ResultAt());
+        submit(asker.queryId(), BLOCK_BYTES, new Search(asker, List::of, _ -> Optional.of(found), null));
+    }
+
     /// @param state the bank's state at the anchor's height, where the feed ends for now
     void feed(Asker asker, long fromHeight, BankProof state, Anchor anchor) {
         var end = state.state().feed();

@@ -127,7 +127,11 @@ public final class Reads implements Part {
                         at -> new Finding.Members(at.roster(), at.membership().recordsHash(), at.summary()));
             case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
             case Question.Chain chain -> history.chain(asker, chain);
-            case Question.BatchAt at -> history.batchAt(asker, at);
+            case Question.BatchAt at -> {
+                if (at.height() <= follower.status().certifiedHeight()) history.batchAt(asker, at);
+                else read(asker, 1, new BatchRead(asker, at));
+            }
+            case Question.ResultAt at -> history.resultAt(asker, at);
         }
     }
 
@@ -212,6 +216,35 @@ public final class Reads implements Part {
         public void certified(Anchor anchor) {
             if (proof == null) fail();
             else history.feed(asker, Math.max(1, question.fromHeight()), proof, anchor);
+        }
+
+        @Override
+        public void fail() {
+            asker.unavailable();
+        }
+    }
+
+    /// Waits a moment for its block, since a receipt is often wanted straight after an early answer.
+    private final class BatchRead implements StateRead {
+        private final Asker asker;
+        private final Question.BatchAt question;
+
+        BatchRead(Asker asker, Question.BatchAt question) {
+            this.asker = asker;
+            this.question = question;
+        }
+
+        @Override
+        public long minHeight() {
+            return question.height();
+        }
+
+        @Override
+        public void take(Ledger ledger) {}
+
+        @Override
+        public void certified(Anchor anchor) {
+            history.batchAt(asker, question);
         }
 
         @Override

@@ -2,6 +2,7 @@ package meridian.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import meridian.protocol.vote.ResultCertificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,6 +93,11 @@ public final class SimGateway extends Host {
         kill();
         note("loses its index");
         index = null;
+    }
+
+    /// The early certificates on its disk, and the newest COMMIT certificate there.
+    public List<ResultCertificate> storedCertificates() {
+        return index == null ? List.of() : index.early().read();
     }
 
     /// The payment key that it signs with, or will at its next start.
@@ -245,6 +251,7 @@ public final class SimGateway extends Host {
 
     @Override
     void ended(boolean powerLost) {
+        if (powerLost && index != null) index.early().losePower();
         List.copyOf(calls).forEach(call -> call.completeExceptionally(new UnavailableException("the gateway died")));
     }
 

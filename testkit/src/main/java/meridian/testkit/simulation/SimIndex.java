@@ -26,6 +26,7 @@ final class SimIndex implements GatewayStore {
     private final List<Addition> additions = new ArrayList<>();
     private final Map<UUID, Row> rows = new HashMap<>();
     private final List<byte[]> evidence = new ArrayList<>();
+    private SimEarlyStore early = new SimEarlyStore();
     private long idleAtNanos;
     private boolean damaged;
 
@@ -43,6 +44,7 @@ final class SimIndex implements GatewayStore {
         int lost = (int) dice.scale(1, additions.size() + 1L) - 1;
         additions.subList(0, additions.size() - lost).forEach(next::apply);
         next.evidence.addAll(evidence);
+        next.early = early;
         next.damaged = damaged;
         return next;
     }
@@ -89,6 +91,11 @@ final class SimIndex implements GatewayStore {
     @Override
     public void keepEvidence(byte[] proof) {
         evidence.add(proof);
+    }
+
+    @Override
+    public SimEarlyStore early() {
+        return early;
     }
 
     private CompletableFuture<Void> write(Runnable change) {

@@ -1,0 +1,62 @@
+package meridian.testkit.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import meridian.client.core.EarlyStore;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.ResultCertificate;
+import org.jspecify.annotations.Nullable;
+
+/// A gateway's file of early certificates. It outlives a crash, and a power loss puts it back to its last sync.
+final class SimEarlyStore implements EarlyStore {
+    /// Few enough for a stall to fill it.
+    private static final int SLOTS = 32;
+
+    private TreeMap<Long, Certificate<Outcome>> written = new TreeMap<>();
+    private TreeMap<Long, Certificate<Outcome>> synced = new TreeMap<>();
+    private @Nullable Certificate<Commit> newest;
+    private @Nullable Certificate<Commit> newestSynced;
+
+    void losePower() {
+        written = new TreeMap<>(synced);
+        newest = newestSynced;
+    }
+
+    List<ResultCertificate> read() {
+        var all = new ArrayList<ResultCertificate>();
+        if (newest != null) all.add(ResultCertificate.of(newest));
+        written.values().forEach(certificate -> all.add(ResultCertificate.of(certificate)));
+        return all;
+    }
+
+    @Override
+    public List<Certificate<Outcome>> all() {
+        return List.copyOf(written.values());
+    }
+
+    @Override
+    public boolean add(Certificate<Outcome> certificate) {
+        if (written.size() == SLOTS) return false;
+        written.put(certificate.statement().height(), certificate);
+        return true;
+    }
+
+    @Override
+    public void remove(long height) {
+        written.remove(height);
+    }
+
+    @Override
+    public void keepIfNewest(Certificate<Commit> certificate) {
+        if (newest == null || certificate.statement().height() > newest.statement().height()) newest = certificate;
+    }
+
+    @Override
+    public void sync() {
+        synced = new TreeMap<>(written);
+        newestSynced = newest;
+    }
+}
