@@ -20,7 +20,13 @@ public interface Answers {
     Basis basis(int position);
 
     default Answer get(int position) {
-        return new Answer(status(position), reason(position), height(position), index(position), replayed(position), basis(position));
+        return new Answer(
+                status(position),
+                reason(position),
+                height(position),
+                index(position),
+                replayed(position),
+                basis(position));
     }
 
     default List<Answer> toList() {

@@ -21,7 +21,7 @@ public record GatewayStatus(
         long chainBatches,
         int waitingOperations,
         int batchesInFlight,
- int earlyCertificates) {
+        int earlyCertificates) {
     public boolean canPay() {
         return problem.isEmpty();
     }

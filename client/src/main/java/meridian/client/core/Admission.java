@@ -1,8 +1,8 @@
 package meridian.client.core;
 
-import meridian.client.Basis;
 import java.util.HashSet;
 import java.util.UUID;
+import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.Finding.Chain.Link;

@@ -51,6 +51,7 @@ final class Assembler {
         final List<Held> held = new ArrayList<>();
         final Tally<Commit> commits;
         final EarlyTally outcomes;
+
         @Nullable
         Certificate<Outcome> early;
 

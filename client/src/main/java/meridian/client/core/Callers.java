@@ -1,9 +1,9 @@
 package meridian.client.core;
 
-import meridian.client.Await;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.client.Await;
 import meridian.protocol.port.Loop;
 import meridian.protocol.stage.Stage;
 import meridian.protocol.stage.StageCounter;

@@ -131,7 +131,8 @@ final class EarlyCertificates {
 
     /// Shows the highest that is late, which decides all below it.
     void present() {
-        for (Held held : byHeight.tailMap(certificates.height(), false).reversed().values()) {
+        for (Held held :
+                byHeight.tailMap(certificates.height(), false).reversed().values()) {
             if (!held.isLate) continue;
             var members = Nodes.peersOf(certificates.epochs().current());
             environment.network().broadcast(members, new ClientMessage.Present(held.certificate));
@@ -160,10 +161,10 @@ final class EarlyCertificates {
                         new Question.ResultAt(height),
                         Nodes.Route.TAIL,
                         loop.nanoTime() + ASK_TIMEOUT_NANOS,
-                        (finding, anchor) ->
-                                finding instanceof Finding.ResultAt && anchor.commit().height() == height
-                                        ? anchor
-                                        : null)
+                        (finding, anchor) -> finding instanceof Finding.ResultAt
+                                        && anchor.commit().height() == height
+                                ? anchor
+                                : null)
                 .whenComplete((anchor, _) -> loop.post(() -> {
                     held.isAsked = false;
                     asking--;

@@ -1,8 +1,8 @@
 package meridian.client.core;
 
-import meridian.protocol.vote.Commit;
 import java.util.List;
 import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 
 /// The early certificates that no COMMIT certificate has confirmed yet, at most one for a height. A change outlives the

@@ -13,7 +13,8 @@ import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
 /// Gathers the first early certificate of one height, of either grade. No signature is checked until enough members
-/// agree to make a certificate, so a grade that falls short costs nothing, and a liar costs one check for each statement
+/// agree to make a certificate, so a grade that falls short costs nothing, and a liar costs one check for each
+/// statement
 /// that honest members have signed too.
 final class EarlyTally {
     private static final class Signers {

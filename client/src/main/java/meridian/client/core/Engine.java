@@ -1,8 +1,5 @@
 package meridian.client.core;
 
-import meridian.protocol.proof.BatchProof;
-import meridian.protocol.proof.Anchor;
-import meridian.protocol.vote.Outcome;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,9 +11,12 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BatchProof;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /// Wires a gateway's parts together, routes what nodes send, and keeps the periodic work going.
@@ -190,7 +190,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         LOG.log(
                 Level.ERROR,
                 "a restart ceremony has voided the answers that %s got for height %d: reconcile them"
-                        .formatted(environment.bankName(), certificate.statement().height()));
+                        .formatted(
+                                environment.bankName(), certificate.statement().height()));
         forks.keepVoided(certificate);
         results.retract(proofs);
     }
@@ -352,6 +353,6 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
                 tenure.chain().knownLength(),
                 tenure.outbox().queuedOperations(),
                 tenure.outbox().batchesInFlight(),
- early.count());
+                early.count());
     }
 }

@@ -1,13 +1,13 @@
 package meridian.client.core;
 
-import meridian.client.Basis;
-import meridian.client.Await;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Await;
+import meridian.client.Basis;
 import meridian.client.Lookup;
 import meridian.client.Status;
 import meridian.client.Turn;
@@ -131,12 +131,21 @@ sealed interface Errand extends Writable {
     }
 
     private static Answer readAnswer(Reader in) {
-        return new Answer(in.oneOf(Status.values()), in.text(MAX_REASON_BYTES), in.u64(), in.u32(), in.bool(), in.oneOf(Basis.values()));
+        return new Answer(
+                in.oneOf(Status.values()),
+                in.text(MAX_REASON_BYTES),
+                in.u64(),
+                in.u32(),
+                in.bool(),
+                in.oneOf(Basis.values()));
     }
 
     private static Writer writeAnswer(Writer out, Answer answer) {
         out.u8(answer.status().ordinal()).text(answer.reason());
-        return out.u64(answer.height()).u32(answer.index()).bool(answer.replayed()).u8(answer.basis().ordinal());
+        return out.u64(answer.height())
+                .u32(answer.index())
+                .bool(answer.replayed())
+                .u8(answer.basis().ordinal());
     }
 
     private static UUID readId(Reader in) {

@@ -2,7 +2,6 @@ package meridian.client.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.LongFunction;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import meridian.client.UnavailableException;
 import meridian.protocol.committee.Committee;

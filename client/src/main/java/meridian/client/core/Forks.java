@@ -1,13 +1,14 @@
 package meridian.client.core;
 
-import meridian.protocol.vote.Outcome;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -47,7 +48,7 @@ final class Forks implements Host {
     private static final Variants<Kept> KEPT = new Variants<Kept>("evidence")
             .with(1, Proof.class, in -> new Proof(Charge.read(in)))
             .with(2, Forked.class, in -> new Forked(LedgerFork.read(in)))
-.with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)));
+            .with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)));
 
     private final GatewayStore store;
     private final Consumer<@Nullable String> halt;

@@ -121,7 +121,8 @@ final class Forwards {
             next.forwarded();
             var operations = new Bytes(next.operations());
             long leftNanos = leftUntil(next.deadlineNanos());
-            line.send(Errand.encode(new Errand.Submit(number, leftNanos, next.turn(), next.await(), next.answered(), operations)));
+            line.send(Errand.encode(
+                    new Errand.Submit(number, leftNanos, next.turn(), next.await(), next.answered(), operations)));
         }
     }
 
@@ -147,7 +148,8 @@ final class Forwards {
     private static void tell(Submission submission, int position, Answer first, int offset) {
         if (first.status().isCertified()) {
             int index = first.index() + offset;
-            submission.certify(position, first.status(), first.reason(), first.height(), index, first.replayed(), first.basis());
+            submission.certify(
+                    position, first.status(), first.reason(), first.height(), index, first.replayed(), first.basis());
         } else {
             submission.answer(position, first.status(), first.reason());
         }

@@ -2,7 +2,6 @@ package meridian.client.core;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import meridian.client.Await;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;

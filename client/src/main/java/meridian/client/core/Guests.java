@@ -120,7 +120,7 @@ final class Guests {
             var submission = Submission.of(
                     errand.operations().array(),
                     errand.turn(),
- errand.await(),
+                    errand.await(),
                     loop.nanoTime(),
                     loop.nanoTime() + errand.timeoutNanos());
             errand.answered().stream().forEach(position -> submission.answer(position, Status.PENDING, ""));

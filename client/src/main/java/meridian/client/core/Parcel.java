@@ -2,7 +2,6 @@ package meridian.client.core;
 
 import static java.util.Objects.requireNonNull;
 
-import meridian.client.Basis;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import meridian.client.Answer;
+import meridian.client.Basis;
 import meridian.client.Status;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Finding.Chain.Link;
@@ -196,7 +196,8 @@ final class Parcel {
     private void tell(Link proven, Basis basis, int slot, Submission submission, int position) {
         if (submission.isAnswered(position)) return;
         int index = proven.result().firstIndex() + slot;
-        submission.certify(position, proven.outcomes().get(slot), proven.result().height(), index, told.get(slot), basis);
+        submission.certify(
+                position, proven.outcomes().get(slot), proven.result().height(), index, told.get(slot), basis);
         told.set(slot);
     }
 

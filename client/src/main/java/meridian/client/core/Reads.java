@@ -3,12 +3,12 @@ package meridian.client.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import meridian.client.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import meridian.client.Answer;
 import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.LedgerFacts;
@@ -40,7 +40,13 @@ final class Reads {
     private final Spare spare;
     private final List<CompletableFuture<Boolean>> paused = new ArrayList<>();
 
-    Reads(Environment environment, Certificates certificates, Floor floor, Queries queries, Tenure tenure, Spare spare) {
+    Reads(
+            Environment environment,
+            Certificates certificates,
+            Floor floor,
+            Queries queries,
+            Tenure tenure,
+            Spare spare) {
         this.floor = floor;
         this.spare = spare;
         this.bank = environment.bank();

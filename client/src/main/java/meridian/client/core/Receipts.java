@@ -1,7 +1,7 @@
 package meridian.client.core;
 
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.UnavailableException;

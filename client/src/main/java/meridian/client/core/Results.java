@@ -25,7 +25,8 @@ record Results(Tenure tenure, EarlyCertificates early) implements Assembler.List
             if (!proof.result().isApplied() || !proof.isIn(outcome.commit())) continue;
             if (!early.keep(certificate, proof)) return;
             var link = new Link(parcel.batch(), proof.result(), proof.outcomes());
-            parcel.certifiedEarly(link, Basis.of(outcome.grade()), tenure.writes().callers());
+            parcel.certifiedEarly(
+                    link, Basis.of(outcome.grade()), tenure.writes().callers());
         }
     }
 

@@ -2,11 +2,11 @@ package meridian.client.core;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import meridian.client.Basis;
-import meridian.client.Await;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answers;
+import meridian.client.Await;
+import meridian.client.Basis;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.chain.Limits;
@@ -38,7 +38,8 @@ final class Submission implements Answers {
     private boolean hasOpenAnswer;
     private boolean isForwarded;
 
-    private Submission(byte[] operations, int count, @Nullable Turn turn, Await await, long calledNanos, long deadlineNanos) {
+    private Submission(
+            byte[] operations, int count, @Nullable Turn turn, Await await, long calledNanos, long deadlineNanos) {
         this.turn = turn;
         this.await = await;
         this.operations = operations;

@@ -5,14 +5,14 @@ import static meridian.client.GatewayState.SPARE;
 import static meridian.client.GatewayState.SUPERSEDED;
 import static meridian.client.GatewayState.WRITING;
 
-import java.util.function.Predicate;
-import meridian.client.Basis;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import meridian.client.Answer;
+import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
@@ -164,7 +164,9 @@ final class Tenure implements BankChain.Listener {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
             if (entry != null)
                 return new Lookup(
-                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT), entry.kind(), asOf);
+                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
+                        entry.kind(),
+                        asOf);
         } catch (DamagedIndexException e) {
             indexFailed(e);
         }

@@ -1,8 +1,8 @@
 package meridian.client.host;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import meridian.protocol.crypto.ForwardingScheme;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;

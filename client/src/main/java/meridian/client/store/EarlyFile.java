@@ -3,9 +3,6 @@ package meridian.client.store;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import meridian.protocol.wire.Writer;
-import meridian.protocol.vote.ResultCertificate;
-import meridian.protocol.vote.Commit;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,12 +18,16 @@ import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import meridian.client.core.EarlyStore;
 import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
-/// The early certificates that a gateway has answered from, in the slots of a mapped file. So storing one costs its loop
+/// The early certificates that a gateway has answered from, in the slots of a mapped file. So storing one costs its
+/// loop
 /// no system call and no other thread, and still outlives the process.
 ///
 /// A slot has a CRC-32C, a version, a length and the certificate. One that fails its checksum is empty.

@@ -2,7 +2,6 @@ package meridian.client.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import meridian.client.core.EarlyStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import meridian.client.core.EarlyStore;
 import meridian.client.core.GatewayStore;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
@@ -71,7 +71,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Null while the index is being cleared.
     private volatile @Nullable IdTable readable;
 
-    private RocksStore(RocksResources resources, Path folder, FolderLock lock, List<byte[]> evidence, IdTable table) throws IOException {
+    private RocksStore(RocksResources resources, Path folder, FolderLock lock, List<byte[]> evidence, IdTable table)
+            throws IOException {
         this.resources = resources;
         this.folder = folder;
         this.lock = lock;
@@ -247,10 +248,10 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     public void close() {
         var closed = new CompletableFuture<Void>();
         later(closed, () -> {
- try (early) {
- table.close();
-}
-});
+            try (early) {
+                table.close();
+            }
+        });
         writer.shutdown();
         closed.join();
         lock.close();

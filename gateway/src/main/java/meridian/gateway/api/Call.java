@@ -1,18 +1,18 @@
 package meridian.gateway.api;
 
-import meridian.server.http.HttpError;
-import meridian.client.Await;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import meridian.client.Await;
 import meridian.client.Turn;
 import meridian.client.core.Gateway;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Spelling;
+import meridian.server.http.HttpError;
 import meridian.server.http.Request;
 import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;

@@ -82,7 +82,7 @@ final class IsoRoutes {
                             .countAnswers(
                                     settlements.size(),
                                     i -> settlements.get(i).answer().status(),
- i -> settlements.get(i).answer().basis(),
+                                    i -> settlements.get(i).answer().basis(),
                                     startNanos);
                     return render.apply(settlements);
                 });

@@ -1,6 +1,5 @@
 package meridian.gateway.api;
 
-import meridian.client.Await;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Await;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.gateway.json.Invalid;

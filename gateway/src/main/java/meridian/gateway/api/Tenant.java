@@ -1,16 +1,16 @@
 package meridian.gateway.api;
 
-import java.util.List;
-import meridian.client.Basis;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import meridian.client.Answers;
+import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.client.Status;

@@ -2,9 +2,9 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 
-import meridian.client.Basis;
 import java.util.OptionalInt;
 import meridian.client.Answer;
+import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.operation.AccountId;

@@ -3,7 +3,6 @@ package meridian.gateway.iso;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import meridian.client.Await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;

@@ -1,8 +1,8 @@
 package meridian.gateway.json;
 
-import meridian.client.Basis;
 import java.util.function.Consumer;
 import meridian.client.Answer;
+import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,9 @@ public final class OutcomeJson {
             json.writeNullProperty("index");
         }
         json.writeBooleanProperty("replayed", answer.replayed());
-        json.writeStringProperty("certificate", answer.basis() == Basis.NONE ? null : answer.basis().label());
+        json.writeStringProperty(
+                "certificate",
+                answer.basis() == Basis.NONE ? null : answer.basis().label());
         if (answer.status() == Status.REFUSED) json.writeStringProperty("scope", "attempt");
     }
 

@@ -22,6 +22,7 @@ paths:
         and then answers as `/v1/transfers/array` does.
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
@@ -45,6 +46,7 @@ paths:
         The array may repeat an id. Send what is `pending` or `refused` again.
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
@@ -94,6 +96,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
       responses:
         "200": { $ref: "#/components/responses/Certified" }
@@ -125,6 +128,7 @@ paths:
         serve every kind. Funding and `close_day` need the scope `treasury`, and the others `pay`.
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
@@ -148,6 +152,7 @@ paths:
         Kinds may be mixed.
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
@@ -268,6 +273,7 @@ paths:
         from the one that used its id is RJCT AM05.
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
       requestBody:
         required: true
         description: One or more pacs.008 in any envelope. At most 8 MiB and 20,000 transactions.
@@ -285,6 +291,7 @@ paths:
       summary: Pay pacs.008 transactions that the caller has read and hashed itself, as `meridian submit` does
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
       requestBody:
@@ -431,6 +438,11 @@ components:
         Waits until the gateway has accepted all of the request with this label, so that the two apply in order. Leave
         it out once all earlier requests have final answers.
       schema: { type: string, format: uuid }
+    Await:
+      name: await
+      in: query
+      description: Which certificate to wait for. With `receipts` it is always the COMMIT certificate.
+      schema: { type: string, enum: [first, commit] }
     Receipts:
       name: receipts
       in: query
@@ -610,6 +622,10 @@ components:
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }
         replayed: { type: boolean, description: This is the outcome of an earlier attempt with the same id. }
+        certificate:
+          type: [string, "null"]
+          description: What a certified outcome rests on. `voted` and `locked` are early certificates, and as final as `commit`.
+          examples: [voted, locked, commit]
         message: { type: string, description: "For `invalid`, the reason in words." }
         kind: { type: string, description: "For a GET, the operation's kind, unless it is a transfer. An applied `hold` moved no money." }
         as_of: { type: integer, format: int64, description: "For a GET, the certified height at which this holds." }
@@ -670,5 +686,6 @@ components:
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"] }
         replayed: { type: boolean }
+        certificate: { type: [string, "null"] }
         error: { type: string }
         message: { type: string }

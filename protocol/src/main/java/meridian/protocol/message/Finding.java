@@ -26,7 +26,7 @@ public sealed interface Finding extends Writable {
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
             .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)))
-.with(7, ResultAt.class, _ -> new ResultAt());
+            .with(7, ResultAt.class, _ -> new ResultAt());
 
     record Head(BankProof proof) implements Finding {
         @Override

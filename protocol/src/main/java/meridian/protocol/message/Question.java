@@ -19,7 +19,7 @@ public sealed interface Question extends Writable {
             .with(4, BatchAt.class, in -> new BatchAt(in.u64(), in.u32()))
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
             .with(6, Members.class, in -> new Members(in.u64()))
-.with(7, ResultAt.class, in -> new ResultAt(in.u64()));
+            .with(7, ResultAt.class, in -> new ResultAt(in.u64()));
 
     /// The bank's state, its chain head included.
     record Head(long minHeight) implements Question {

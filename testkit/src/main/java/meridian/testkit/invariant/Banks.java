@@ -1,6 +1,7 @@
 package meridian.testkit.invariant;
 
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
+import static meridian.testkit.invariant.Promise.ONLY_FINAL_IS_SEEN;
 import static meridian.testkit.invariant.Promise.READS_NEVER_GO_BACK;
 import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
 
@@ -13,6 +14,8 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.Basis;
 import meridian.client.Feed;
 import meridian.client.Lookup;
 import meridian.protocol.operation.AccountId;
@@ -32,6 +35,9 @@ public final class Banks {
     private final Map<Integer, Long> highestOfBank = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 
+    /// Of any bank, since a payee must be able to read what its payer was told.
+    private long highestEarly;
+
     Banks(Checker checker) {
         this.checker = checker;
     }
@@ -49,13 +55,36 @@ public final class Banks {
     /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
     ///
     /// @param atWaking says at the answer whether the gateway took the call just after a long pause
-    public Consumer<Answer> submitted(int bank, String gateway, BooleanSupplier atWaking, Operation operation) {
+    public Consumer<Answer> submitted(
+            int bank, String gateway, BooleanSupplier atWaking, Operation operation, Await await) {
         var attempt = recordOf(bank).attempted(gateway, atWaking, operation);
         return answer -> {
             if (!isPromised(bank)) return;
-            recordOf(bank).answered(attempt, answer, checker.certifiedHeight());
+            CERTIFIED_IS_TRUE.require(
+                    await == Await.FIRST || !answer.basis().isEarly(),
+                    () -> "a caller who waits for COMMITs got " + answer);
+            recordOf(bank).answered(attempt, answer, certifiedHeightFor(answer));
+            if (await == Await.FIRST && answer.status().isCertified() && !answer.replayed())
+                checker.early().answered(answer.basis());
             returned(bank, gateway, answer.height());
         };
+    }
+
+    /// Checks that an answer has the certificate that it names, and returns how high those of that kind reach.
+    public long certifiedHeightFor(Answer answer) {
+        CERTIFIED_IS_TRUE.require(
+                answer.status().isCertified() == (answer.basis() != Basis.NONE), () -> "a bank got " + answer);
+        if (!answer.basis().isEarly() || !checker.isWithinFaultModel()) return checker.certifiedHeight();
+        checker.answeredEarly(answer.height(), answer.basis());
+        highestEarly = Math.max(highestEarly, answer.height());
+        return answer.height();
+    }
+
+    /// A gateway is putting a batch of this height into its index of ids.
+    public void indexed(String gateway, long height) {
+        ONLY_FINAL_IS_SEEN.require(
+                height <= checker.certifiedHeight() || !checker.isWithinFaultModel(),
+                () -> gateway + " indexes height " + height + ", which has no COMMIT certificate");
     }
 
     /// One of a bank's several gateways has died. What it forwarded lives on in another, where its next life may not
@@ -75,7 +104,7 @@ public final class Banks {
     }
 
     public Read beginRead(int bank, String gateway, long minHeight) {
-        long floor = minHeight > 0 ? minHeight : highestOfBank.getOrDefault(bank, 0L);
+        long floor = minHeight > 0 ? minHeight : Math.max(highestEarly, highestOfBank.getOrDefault(bank, 0L));
         return new Read(bank, gateway, Math.max(floor, highestReturned.getOrDefault(gateway, 0L)));
     }
 
@@ -119,15 +148,17 @@ public final class Banks {
 
         public void found(UUID id, Lookup lookup) {
             if (!isPromised(bank)) return;
-            heldAt(lookup.asOf());
             Answer answer = lookup.answer();
+            boolean isOutcome = answer != null && answer.status().isCertified();
+            long certified = answer == null ? 0 : certifiedHeightFor(answer);
+            heldAt(lookup.asOf(), isOutcome ? checker.early().height() : 0);
             Placement placement = placementOf(bank, id);
             if (answer == null) {
                 CERTIFIED_IS_TRUE.require(
                         placement == null || placement.height() > lookup.asOf(),
                         () -> gateway + " did not find " + placement + " as of " + lookup.asOf());
             } else if (answer.status().isCertified()) {
-                recordOf(bank).requireTrue(id, answer, lookup.asOf());
+                recordOf(bank).requireTrue(id, answer, Math.min(certified, lookup.asOf()));
                 recordOf(bank).countIfFirst(id, answer);
             }
         }
@@ -157,10 +188,15 @@ public final class Banks {
         }
 
         public void heldAt(long height) {
+            heldAt(height, 0);
+        }
+
+        /// @param earlyHeight how high it may hold without a COMMIT certificate
+        private void heldAt(long height, long earlyHeight) {
             if (!isPromised(bank)) return;
             READS_NEVER_GO_BACK.require(height >= floor, () -> gateway + " read at " + height + " after " + floor);
             READS_NEVER_GO_BACK.require(
-                    height <= checker.certifiedHeight(),
+                    height <= Math.max(earlyHeight, checker.certifiedHeight()),
                     () -> gateway + " read at " + height + ", which is not certified");
             returned(bank, gateway, height);
         }

@@ -2,6 +2,7 @@ package meridian.testkit.invariant;
 
 import static meridian.testkit.invariant.Promise.NO_HONEST_OFFENCE;
 import static meridian.testkit.invariant.Promise.ONE_ORDER;
+import static meridian.testkit.invariant.Promise.ONLY_FINAL_IS_SEEN;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import meridian.client.Basis;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
@@ -25,6 +27,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.roster.Node;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.replica.ledger.Ledger;
@@ -37,6 +40,7 @@ public final class Checker implements Wiretap {
     private final Sightings sightings = new Sightings();
     private final ServedState servedState;
     private final Chain chain;
+    private final EarlyResults early = new EarlyResults();
     private final Banks banks = new Banks(this);
     private final TreeMap<Long, Epoch> epochs = new TreeMap<>();
     private final Map<Long, Commit> results = new HashMap<>();
@@ -50,11 +54,12 @@ public final class Checker implements Wiretap {
 
     private boolean tooManyLiars;
     private long certifiedHeight;
+    private long restartedEpoch;
 
     /// Starts from a ledger at height 0, which becomes the checker's own.
     public Checker(SigningDomain domain, Ledger ledger, Map<AccountId, Long> opening) {
         this.domain = domain;
-        this.servedState = new ServedState(domain);
+        this.servedState = new ServedState(domain, this::requireFinal);
         this.chain = new Chain(domain, ledger, opening, banks::executed);
         begin(chain.roster().committee());
     }
@@ -65,6 +70,10 @@ public final class Checker implements Wiretap {
 
     public Banks banks() {
         return banks;
+    }
+
+    public EarlyResults early() {
+        return early;
     }
 
     /// The highest height for which a quorum's COMMITs have left their processes.
@@ -115,12 +124,14 @@ public final class Checker implements Wiretap {
     /// A node of any role has reached this result, by executing a block or by loading a state.
     public void reached(String node, Commit commit) {
         if (tooManyLiars || !trusts(node)) return;
+        early.requireKept(commit, node);
         Commit first = results.putIfAbsent(commit.height(), commit);
         ONE_ORDER.require(first == null || first.equals(commit), () -> node + " reached " + commit + ", not " + first);
     }
 
     /// A restart ceremony has added these blocks, of which the last is its own. Their results count as certified.
     public void restarted(List<Block> blocks) {
+        early.forgetAbove(chain.height());
         for (Block block : blocks) {
             if (block.height() > chain.height()) extend(block);
             ONE_ORDER.require(
@@ -129,6 +140,22 @@ public final class Checker implements Wiretap {
         // A lost member may have executed further without signing for it.
         results.keySet().removeIf(height -> height >= chain.height());
         certifiedHeight = chain.height();
+        restartedEpoch = blocks.getLast().header().epoch();
+    }
+
+    /// A bank has been given an answer on an early certificate, so its block is on the chain from now on.
+    void answeredEarly(long height, Basis grade) {
+        Commit result = early.require(height, grade);
+        if (height > chain.height()) extendTo(result.block());
+        early.requireKept(chain.commitAt(height), "the chain");
+    }
+
+    /// A node serves this result as final, so it must have reached it and not only run ahead to it.
+    private void requireFinal(String node, Commit commit) {
+        if (tooManyLiars) return;
+        Commit known =
+                commit.height() <= chain.height() ? chain.commitAt(commit.height()) : results.get(commit.height());
+        ONLY_FINAL_IS_SEEN.require(commit.equals(known), () -> node + " served " + commit + ", which is not final");
     }
 
     @Override
@@ -173,8 +200,20 @@ public final class Checker implements Wiretap {
         switch (signed.statement()) {
             case Commit commit -> certifiedHeight = Math.max(certifiedHeight, commit.height());
             case Vote vote when vote.kind() == Vote.Kind.FINALIZE && !tooManyLiars -> epoch.finalizeUpTo(vote);
+            case Outcome outcome when !tooManyLiars && !isOver(outcome.epoch()) -> certifiedEarly(epoch, outcome);
             default -> {}
         }
+    }
+
+    private void certifiedEarly(Epoch epoch, Outcome outcome) {
+        early.certified(outcome);
+        if (outcome.height() <= chain.height()) early.requireKept(chain.commitAt(outcome.height()), "the chain");
+        epoch.finalizeEarly(outcome);
+    }
+
+    /// Whether a ceremony has ended the epoch, so that what its keys still sign binds nobody.
+    private boolean isOver(long epoch) {
+        return epoch <= restartedEpoch;
     }
 
     private void judge(String machine, Signed<?> signed) {
@@ -186,10 +225,12 @@ public final class Checker implements Wiretap {
         if (tooManyLiars) return;
         epoch.requireAllowed(signed);
         if (signed.statement() instanceof Commit commit) committed(member, commit);
+        if (signed.statement() instanceof Outcome outcome) early.signed(outcome);
     }
 
     private void committed(Member member, Commit commit) {
         committedHeights.merge(member.name(), commit.height(), Math::max);
+        early.requireKept(commit, member.name());
         if (commit.height() > chain.height()) extendTo(commit.block());
         Commit expected = chain.commitAt(commit.height());
         ONE_ORDER.require(commit.equals(expected), () -> member.name() + " signed " + commit + ", not " + expected);

@@ -1,13 +1,16 @@
 package meridian.testkit.invariant;
 
+import static meridian.testkit.invariant.Promise.EARLY_IS_FINAL;
 import static meridian.testkit.invariant.Promise.ONE_ORDER;
 import static meridian.testkit.invariant.Promise.VOTING_RULES;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Epoch {
     private record Backer(int seat, long view, boolean proposing) {}
 
+    private record Voter(int seat, Vote.Kind kind, long view) {}
+
     private final Committee committee;
     private final Sightings sightings;
     private final List<Offences> records;
@@ -35,6 +40,8 @@ final class Epoch {
     private final Map<Hash, BlockHeader> firstOfItsView = new HashMap<>();
     private final Map<Long, Hash> finalized = new HashMap<>();
     private final Map<Backer, NavigableMap<Long, Hash>> chains = new HashMap<>();
+    private final Set<Hash> certifiedEarly = new HashSet<>();
+    private final Map<Voter, Vote> highestVotes = new HashMap<>();
     private long highestView = 1;
     private @Nullable Vote highestNotarized;
 
@@ -42,7 +49,7 @@ final class Epoch {
         this.committee = committee;
         this.sightings = sightings;
         this.records = committee.members().stream()
-                .map(member -> new Offences(member.name()))
+                .map(member -> new Offences(member.name(), sightings))
                 .toList();
     }
 
@@ -65,7 +72,7 @@ final class Epoch {
         return records.get(seat);
     }
 
-    /// Returns whether this very signature completed a quorum on its statement.
+    /// Returns whether this very signature completed a certificate of its statement.
     boolean count(Signed<?> signed) {
         if (signed.statement() instanceof Nullify nullify) {
             var claimed = locks.computeIfAbsent(nullify.view(), _ -> new HashMap<>());
@@ -76,11 +83,23 @@ final class Epoch {
         BitSet seats = signers.computeIfAbsent(signed.statement(), _ -> new BitSet());
         if (seats.get(signed.seat())) return false;
         seats.set(signed.seat());
-        if (seats.cardinality() != quorum()) return false;
+        if (signed.statement() instanceof Vote vote) {
+            highestVotes.merge(
+                    new Voter(signed.seat(), vote.kind(), vote.view()),
+                    vote,
+                    (one, other) -> one.height() > other.height() ? one : other);
+        }
+        boolean needsAllButOne = signed.statement() instanceof Outcome it && it.grade() == Outcome.Grade.VOTED;
+        if (seats.cardinality() != (needsAllButOne ? Math.max(quorum(), committee.size() - 1) : quorum())) return false;
         if (signed.statement() instanceof Vote vote
                 && vote.kind() == Vote.Kind.NOTARIZE
                 && (highestNotarized == null || vote.rank().isAbove(highestNotarized.rank()))) highestNotarized = vote;
         return true;
+    }
+
+    void finalizeEarly(Outcome outcome) {
+        certifiedEarly.add(outcome.commit().block());
+        finalizeUpTo(outcome.asVote());
     }
 
     /// Takes a block that has a quorum of FINALIZE votes, and its ancestors, as final.
@@ -89,7 +108,11 @@ final class Epoch {
         for (long height = vote.height(); height >= committee.firstHeight(); height--) {
             Hash earlier = finalized.putIfAbsent(height, block);
             if (block.equals(earlier)) return;
-            if (earlier != null) throw ONE_ORDER.broken("two blocks are final at height " + height + ", by " + vote);
+            if (earlier != null) {
+                boolean isEarly = certifiedEarly.contains(earlier) || certifiedEarly.contains(vote.block());
+                throw (isEarly ? EARLY_IS_FINAL : ONE_ORDER)
+                        .broken("two blocks are final at height " + height + ", by " + vote);
+            }
             block = sightings.header(block).parent();
         }
     }
@@ -97,13 +120,22 @@ final class Epoch {
     void requireAllowed(Signed<?> signed) {
         String broken = switch (signed.statement()) {
             case Vote vote -> brokenBy(vote, signed.seat());
-            case Outcome _ -> "";
+            case Outcome outcome -> brokenBy(outcome, signed.seat());
             case Nullify nullify -> brokenBy(nullify);
             case Commit commit -> commit.block().equals(finalized.get(commit.height())) ? "" : "the block is not final";
         };
         VOTING_RULES.require(
                 broken.isEmpty(),
                 () -> committee.member(signed.seat()).name() + " signed " + signed.statement() + ", but " + broken);
+    }
+
+    /// The vote that it rests on must have left first, or a restored disk could take it back unnoticed.
+    private String brokenBy(Outcome outcome, int seat) {
+        Vote vote = outcome.asVote();
+        if (!sightings.header(vote.block()).vote(vote.kind()).equals(vote)) return "its block is of another view";
+        Vote sent = highestVotes.get(new Voter(seat, vote.kind(), vote.view()));
+        if (sent == null || sent.height() < vote.height()) return "it has sent no " + vote.kind() + " that high";
+        return brokenByBranch(vote, seat);
     }
 
     private String brokenBy(Nullify nullify) {

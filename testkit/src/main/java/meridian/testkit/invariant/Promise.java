@@ -6,6 +6,10 @@ import java.util.function.Supplier;
 public enum Promise {
     /// All honest nodes finalize one chain of blocks, and reach the same result at each height.
     ONE_ORDER,
+    /// A result with an early certificate is never undone.
+    EARLY_IS_FINAL,
+    /// No read, feed, snapshot or index of ids holds anything that is not final.
+    ONLY_FINAL_IS_SEEN,
     /// An honest member signs only what the voting rules allow.
     VOTING_RULES,
     /// No two statements of an honest key form an offence, and no honest node is convicted.

@@ -5,11 +5,13 @@ import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
+import meridian.protocol.proof.FeedPage;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.replica.ledger.Manifest;
@@ -21,7 +23,10 @@ final class ServedState {
     /// The last that each node has sent.
     private final Map<String, Manifest> manifests = new HashMap<>();
 
-    ServedState(SigningDomain domain) {
+    private final BiConsumer<String, Commit> requireFinal;
+
+    ServedState(SigningDomain domain, BiConsumer<String, Commit> requireFinal) {
+        this.requireFinal = requireFinal;
         this.domain = domain;
     }
 
@@ -29,11 +34,15 @@ final class ServedState {
         switch (message) {
             case ClientMessage.Reply reply -> {
                 Commit commit = reply.anchor().commit();
+                requireFinal.accept(node, commit);
                 READS_NEVER_GO_BACK.require(
                         isIn(reply.finding(), commit), () -> node + " answered from another state than " + commit);
             }
-            case FollowMessage.Manifest head ->
-                manifests.put(node, Reader.decode(head.content().array(), in -> Manifest.read(in, domain)));
+            case FollowMessage.Manifest head -> {
+                Manifest manifest = Reader.decode(head.content().array(), in -> Manifest.read(in, domain));
+                requireFinal.accept(node, manifest.commit());
+                manifests.put(node, manifest);
+            }
             case FollowMessage.Chunk(long height, int index, var content) -> {
                 Manifest manifest = manifests.get(node);
                 RIGHT_RESULTS.require(
@@ -48,6 +57,9 @@ final class ServedState {
         return switch (finding) {
             case Finding.Balance(var proofs) -> proofs.stream().allMatch(proof -> proof.isIn(commit));
             case Finding.Head(var proof) -> proof.isIn(commit);
+            case Finding.BatchAt(var _, var proof) -> proof.isIn(commit);
+            case Finding.Chain(var _, var last) -> last.isIn(commit);
+            case Finding.Feed(var page) when page.end() instanceof FeedPage.InState(var proof) -> proof.isIn(commit);
             default -> true;
         };
     }

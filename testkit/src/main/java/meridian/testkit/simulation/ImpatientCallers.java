@@ -6,13 +6,14 @@ import java.util.List;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Attempts;
+import meridian.client.Await;
 import meridian.client.Status;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.machine.Dice;
 
 /// Callers who follow the manual and nothing more. They time out early, send again on another connection to any of
 /// their bank's gateways, and give a transfer up as soon as they may. A connection can hold a call for seconds, so a
-/// later attempt can overtake an earlier one.
+/// later attempt can overtake an earlier one. Every third attempt waits for the COMMIT certificate.
 public final class ImpatientCallers {
     private static final int MOST_ATTEMPTS = 6;
     private static final double SLOW_CONNECTIONS = 0.2;
@@ -68,9 +69,10 @@ public final class ImpatientCallers {
             if (attempts.answer().status() != Status.PENDING || ++made > MOST_ATTEMPTS) return;
             attempts.begin();
             SimGateway gateway = dice.pick(bank.gateways());
+            Await await = (transfer.id().hashCode() + made) % 3 == 0 ? Await.COMMIT : Await.DEFAULT;
             Duration timeout = dice.millis(1, 3000);
             consortium.after(dice.chance(SLOW_CONNECTIONS) ? dice.millis(100, 4000) : Duration.ZERO, () -> {
-                var _ = gateway.submit(transfer, null, timeout)
+                var _ = gateway.submit(transfer, null, await, timeout)
                         .thenAccept(answer -> consortium.after(Duration.ZERO, () -> answered(answer)));
             });
             consortium.after(dice.millis(10, 1000), this::attempt);

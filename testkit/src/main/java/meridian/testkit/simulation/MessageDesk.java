@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import meridian.client.Await;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
@@ -53,14 +54,16 @@ record MessageDesk(World world, int bank) {
                             bank,
                             gateway.name() + " by message",
                             () -> false,
-                            instruction.operation(KEYS.seal(instruction.content())));
+                            instruction.operation(KEYS.seal(instruction.content())),
+                            Await.DEFAULT);
         }
         gateway.process().run(() -> {
             var _ = new Settler(gateway.core(), KEYS, world.scheduler()::nowNanos, Runnable::run)
-                    .settle(instructions, Settler.Rejecting.ALL, null, timeout)
+                    .settle(instructions, Settler.Rejecting.ALL, null, Await.DEFAULT, timeout)
                     // A step of its own, since a future would swallow a failed check.
                     .whenComplete((settlements, failure) -> world.scheduler().after(Duration.ZERO, () -> {
                         if (failure != null) throw new AssertionError(gateway + " failed a message", failure);
+                        settlements.forEach(each -> world.checker().banks().certifiedHeightFor(each.answer()));
                         var report = new ByteArrayOutputStream();
                         Pacs002.write(report, document.unhandled(), payments, settlements);
                         then.accept(report.toString(UTF_8));

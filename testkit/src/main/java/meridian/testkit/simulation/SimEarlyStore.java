@@ -51,7 +51,8 @@ final class SimEarlyStore implements EarlyStore {
 
     @Override
     public void keepIfNewest(Certificate<Commit> certificate) {
-        if (newest == null || certificate.statement().height() > newest.statement().height()) newest = certificate;
+        if (newest == null
+                || certificate.statement().height() > newest.statement().height()) newest = certificate;
     }
 
     @Override

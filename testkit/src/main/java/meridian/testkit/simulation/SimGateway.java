@@ -2,7 +2,6 @@ package meridian.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import meridian.protocol.vote.ResultCertificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
@@ -34,6 +34,7 @@ import meridian.protocol.operation.Operations;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.testkit.invariant.Banks;
 import meridian.testkit.simulation.machine.SimProcess;
 import meridian.testkit.simulation.network.Endpoint;
@@ -175,7 +176,8 @@ public final class SimGateway extends Host {
 
     void submit(List<Payment> payments) {
         List<Operation> operations = payments.stream().map(Payment::operation).toList();
-        List<Consumer<Answer>> checks = operations.stream().map(this::arrived).toList();
+        List<Consumer<Answer>> checks =
+                operations.stream().map(each -> arrived(each, Await.DEFAULT)).toList();
         payments.forEach(Payment::called);
         call(gateway -> gateway.submit(operations, CALL_TIMEOUT), answers -> {
             for (int i = 0; i < payments.size(); i++) {
@@ -187,9 +189,13 @@ public final class SimGateway extends Host {
     }
 
     public CompletableFuture<Answer> submit(Operation operation, @Nullable Turn turn, Duration timeout) {
+        return submit(operation, turn, Await.DEFAULT, timeout);
+    }
+
+    public CompletableFuture<Answer> submit(Operation operation, @Nullable Turn turn, Await await, Duration timeout) {
         var answered = new CompletableFuture<Answer>();
-        Consumer<Answer> check = arrived(operation);
-        call(gateway -> gateway.submit(Operations.pack(bank, List.of(operation)), turn, timeout), answers -> {
+        Consumer<Answer> check = arrived(operation, await);
+        call(gateway -> gateway.submit(Operations.pack(bank, List.of(operation)), turn, await, timeout), answers -> {
             Answer answer = answers == null ? NO_ANSWER : answers.get(0);
             check.accept(answer);
             answered.complete(answer);
@@ -221,7 +227,11 @@ public final class SimGateway extends Host {
     void launch(SimProcess life, Endpoint network) {
         Founding founding = world.founding();
         index = index == null
-                ? new SimIndex(bank, machine.dice().fork(), life.loop("index"))
+                ? new SimIndex(
+                        bank,
+                        machine.dice().fork(),
+                        life.loop("index"),
+                        height -> world.checker().banks().indexed(name(), height))
                 : index.reopen(life.loop("index"));
         connections = network;
         var environment = new Environment(
@@ -260,13 +270,13 @@ public final class SimGateway extends Host {
         return core().status().toString();
     }
 
-    private Consumer<Answer> arrived(Operation operation) {
+    private Consumer<Answer> arrived(Operation operation, Await await) {
         long now = world.scheduler().nowNanos();
         boolean waits = isPaused();
         boolean hasJustWoken = wokenNanos >= 0 && now - wokenNanos < JUST_WOKEN.toNanos();
         return world.checker()
                 .banks()
-                .submitted(bank, name(), () -> waits ? wokenNanos >= now : hasJustWoken, operation);
+                .submitted(bank, name(), () -> waits ? wokenNanos >= now : hasJustWoken, operation, await);
     }
 
     private GatewayListener listenerFor(SimProcess life) {

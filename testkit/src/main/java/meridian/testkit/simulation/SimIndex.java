@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import meridian.client.core.GatewayStore;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
@@ -23,6 +24,7 @@ final class SimIndex implements GatewayStore {
     private final int bank;
     private final Dice dice;
     private final Loop writer;
+    private final LongConsumer indexed;
     private final List<Addition> additions = new ArrayList<>();
     private final Map<UUID, Row> rows = new HashMap<>();
     private final List<byte[]> evidence = new ArrayList<>();
@@ -31,7 +33,9 @@ final class SimIndex implements GatewayStore {
     private boolean damaged;
 
     /// @param writer a loop of the gateway's process, on which writes finish
-    SimIndex(int bank, Dice dice, Loop writer) {
+    /// @param indexed hears the height of each addition
+    SimIndex(int bank, Dice dice, Loop writer, LongConsumer indexed) {
+        this.indexed = indexed;
         this.bank = bank;
         this.dice = dice;
         this.writer = writer;
@@ -40,7 +44,7 @@ final class SimIndex implements GatewayStore {
 
     /// What the next process finds.
     SimIndex reopen(Loop nextWriter) {
-        var next = new SimIndex(bank, dice, nextWriter);
+        var next = new SimIndex(bank, dice, nextWriter, indexed);
         int lost = (int) dice.scale(1, additions.size() + 1L) - 1;
         additions.subList(0, additions.size() - lost).forEach(next::apply);
         next.evidence.addAll(evidence);
@@ -71,6 +75,7 @@ final class SimIndex implements GatewayStore {
 
     @Override
     public CompletableFuture<Void> add(Addition addition) {
+        indexed.accept(addition.marker().height());
         return write(() -> apply(addition));
     }
 

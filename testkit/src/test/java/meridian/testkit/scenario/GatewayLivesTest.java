@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Answer;
+import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
@@ -342,6 +343,7 @@ class GatewayLivesTest {
         Answer first = original.answer();
         Answer again =
                 consortium.awaitCertificate(bank.submit(original.operation())).answer();
-        assertEquals(new Answer(first.status(), first.reason(), first.height(), first.index(), true), again);
+        assertEquals(
+                new Answer(first.status(), first.reason(), first.height(), first.index(), true, Basis.COMMIT), again);
     }
 }

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.Answer;
+import meridian.client.Basis;
 import meridian.client.ClientSettings;
 import meridian.client.GatewayState;
 import meridian.client.Reasons;
@@ -54,7 +55,9 @@ class GatewayWritesTest {
         consortium.runFor(ofSeconds(1));
 
         assertFalse(first.replayed());
-        assertEquals(new Answer(Status.APPLIED, "", first.height(), first.index(), true), send(payment.operation()));
+        assertEquals(
+                new Answer(Status.APPLIED, "", first.height(), first.index(), true, Basis.COMMIT),
+                send(payment.operation()));
         assertEquals(40, alice.certifiedBalance());
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import meridian.client.Basis;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
@@ -15,6 +16,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.roster.Role;
 import meridian.testkit.invariant.Chain;
+import meridian.testkit.invariant.EarlyResults;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
@@ -34,6 +36,14 @@ public record Counts(Map<Measure, Long> values) {
         /// Executed before they were final, by each member.
         SPECULATED_BLOCKS(Long::sum),
         UNDONE_BLOCKS(Long::sum),
+        /// Sent by honest members for blocks that were then undone.
+        UNDONE_OUTCOMES(Long::sum),
+        VOTED_CERTIFICATES(Long::sum),
+        LOCKED_CERTIFICATES(Long::sum),
+        /// The first answers to writes, by what they rest on. A fall-back is one that needed the COMMIT certificate.
+        VOTED_ANSWERS(Long::sum),
+        LOCKED_ANSWERS(Long::sum),
+        FALL_BACKS(Long::sum),
         OPERATIONS(Long::sum),
         EPOCH_CHANGES(Long::sum),
         SWAPS(Long::sum),
@@ -94,6 +104,7 @@ public record Counts(Map<Measure, Long> values) {
         values.put(
                 Measure.UNDONE_BLOCKS,
                 consortium.nodes().stream().mapToLong(SimNode::undoneBlocks).sum());
+        values.putAll(ofEarly(consortium.checker().early(), consortium.chain()));
         values.put(Measure.OPERATIONS, consortium.chain().operations());
         values.put(Measure.EPOCH_CHANGES, consortium.committee().epoch() - 1);
         values.put(Measure.SWAPS, swaps(consortium));
@@ -122,6 +133,16 @@ public record Counts(Map<Measure, Long> values) {
         sum.putAll(values);
         other.values.forEach((measure, value) -> sum.merge(measure, value, measure.combine::applyAsLong));
         return new Counts(sum);
+    }
+
+    private static Map<Measure, Long> ofEarly(EarlyResults early, Chain chain) {
+        return Map.of(
+                Measure.UNDONE_OUTCOMES, early.undoneOutcomes(chain),
+                Measure.VOTED_CERTIFICATES, early.certificates(Basis.VOTED),
+                Measure.LOCKED_CERTIFICATES, early.certificates(Basis.LOCKED),
+                Measure.VOTED_ANSWERS, early.answers(Basis.VOTED),
+                Measure.LOCKED_ANSWERS, early.answers(Basis.LOCKED),
+                Measure.FALL_BACKS, early.answers(Basis.COMMIT));
     }
 
     private static Map<Measure, Long> ofBusiness(Chain chain) {
