@@ -82,39 +82,45 @@ public final class Batch implements Writable, BankOperations {
         return OVERHEAD_BYTES + operations.length;
     }
 
-    /// The root does not travel: the reader has to compute it anyway, and the signature then vouches for it.
+    /// A batch as it travels, which costs no hashing to read.
+    ///
+    /// @param content the packed operations, or an opening's nonce
+    public record Fields(
+            int bank, PublicKey key, long sequence, Hash predecessor, int count, byte[] content, Signature signature)
+            implements BankOperations {
+        public static Fields read(Reader in) {
+            int bank = in.u16();
+            var key = PublicKey.read(in);
+            long sequence = in.u64();
+            var predecessor = Hash.read(in);
+            int count = in.count(Limits.BATCH_OPERATIONS);
+            byte[] content = count == 0 ? in.raw(Hash.BYTES) : in.bytes(Limits.BATCH_BYTES);
+            return new Fields(bank, key, sequence, predecessor, count, content, Signature.read(in));
+        }
+
+        @Override
+        public byte[] operations() {
+            return count == 0 ? new byte[0] : content;
+        }
+
+        /// The root does not travel: the reader has to compute it anyway, and the signature then vouches for it.
+        public Batch hashed() {
+            var root = count == 0 ? Hash.of(content) : Operations.root(content, count);
+            return new Batch(new BatchHeader(bank, key, sequence, predecessor, count, root), signature, operations());
+        }
+    }
+
     public static Batch read(Reader in) {
-        int bank = in.u16();
-        var key = PublicKey.read(in);
-        long sequence = in.u64();
-        var predecessor = Hash.read(in);
-        int count = in.count(Limits.BATCH_OPERATIONS);
-        byte[] operations = count == 0 ? new byte[0] : in.bytes(Limits.BATCH_BYTES);
-        var root = count == 0 ? Hash.read(in) : Operations.root(operations, count);
-        return new Batch(
-                new BatchHeader(bank, key, sequence, predecessor, count, root), Signature.read(in), operations);
+        return Fields.read(in).hashed();
     }
 
     /// Passes over a batch without copying or hashing it, and returns its bank.
     public static int skip(Reader in) {
         int bank = in.u16();
-        in.skip((skipToOperations(in) ? in.count(Limits.BATCH_BYTES) : Hash.BYTES) + Signature.BYTES);
-        return bank;
-    }
-
-    /// Reads only a batch's bank and operations.
-    public static BankOperations readUnhashed(Reader in) {
-        int bank = in.u16();
-        boolean hasOperations = skipToOperations(in);
-        byte[] operations = hasOperations ? in.bytes(Limits.BATCH_BYTES) : new byte[0];
-        in.skip((hasOperations ? 0 : Hash.BYTES) + Signature.BYTES);
-        return new BankOperations.Unhashed(bank, operations);
-    }
-
-    /// From just after the bank. Says whether there are any: an opening has its nonce in their place.
-    private static boolean skipToOperations(Reader in) {
         in.skip(PublicKey.BYTES + Long.BYTES + Hash.BYTES);
-        return in.count(Limits.BATCH_OPERATIONS) > 0;
+        boolean isOpening = in.count(Limits.BATCH_OPERATIONS) == 0;
+        in.skip((isOpening ? Hash.BYTES : in.count(Limits.BATCH_BYTES)) + Signature.BYTES);
+        return bank;
     }
 
     @Override

@@ -5,7 +5,4 @@ public interface BankOperations {
     int bank();
 
     byte[] operations();
-
-    /// Bytes that nothing vouches for.
-    record Unhashed(int bank, byte[] operations) implements BankOperations {}
 }

@@ -19,7 +19,7 @@ public final class Anchors {
     /// Why the commit of `height` can be believed, if the log can show it.
     ///
     /// @param newest the highest certificate that the node holds, for when none is nearby
-    public static Optional<Anchor> of(BlockLog log, long height, @Nullable Certificate<Commit> newest) {
+    public static Optional<Anchor> of(BlockReader log, long height, @Nullable Certificate<Commit> newest) {
         if (newest != null && newest.statement().height() == height) return Optional.of(Anchor.of(newest));
         Certificate<Commit> certificate = nearest(log, height).orElse(newest);
         if (certificate == null || certificate.statement().height() < height) return Optional.empty();
@@ -33,15 +33,15 @@ public final class Anchors {
     }
 
     /// The highest stored certificate at or shortly below `height`.
-    public static Optional<Certificate<Commit>> newest(BlockLog log, long height) {
+    public static Optional<Certificate<Commit>> newest(BlockReader log, long height) {
         return search(log, height, -1);
     }
 
-    private static Optional<Certificate<Commit>> nearest(BlockLog log, long height) {
+    private static Optional<Certificate<Commit>> nearest(BlockReader log, long height) {
         return search(log, height, 1);
     }
 
-    private static Optional<Certificate<Commit>> search(BlockLog log, long height, int step) {
+    private static Optional<Certificate<Commit>> search(BlockReader log, long height, int step) {
         for (int distance = 0; distance < NEARBY_HEIGHTS; distance++) {
             byte[] record = log.read(height + (long) step * distance);
             if (record == null) break;
@@ -51,7 +51,7 @@ public final class Anchors {
         return Optional.empty();
     }
 
-    private static BlockResults resultsAt(BlockLog log, long height) {
+    private static BlockResults resultsAt(BlockReader log, long height) {
         return StoredBlock.resultsIn(Optional.ofNullable(log.read(height)).orElseThrow());
     }
 }

@@ -1,6 +1,7 @@
 package meridian.replica.storage;
 
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -8,19 +9,25 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import meridian.protocol.wire.Reader;
+import meridian.replica.storage.Extent.Shelf;
 import org.jspecify.annotations.Nullable;
 
-/// Which heights the block log holds, and where. It keeps one entry for thousands of blocks, so it stays small for
-/// years. Its file only saves time at start: whatever the file lacks is found again by scanning the log.
+/// Which heights the block log holds, and where. It keeps one entry for thousands of blocks.
+/// Its file only saves time at start: whatever the file lacks is found again by scanning the log.
 final class BlockIndex {
+    private static final int SPARE_RECORDS = 4096;
+
     private final RecordLog saved;
     private final NavigableMap<Long, Extent> byFirstHeight = new TreeMap<>();
+    private final Map<Shelf, NavigableMap<Long, Extent>> byPosition = new EnumMap<>(Shelf.class);
     private final NavigableMap<Long, Long> lastByFirstOfRange = new TreeMap<>();
+    private long savedCount;
 
     /// Loads the saved extents for which `isPresent` holds. A later entry overrides any that it overlaps.
     BlockIndex(RecordLog saved, Predicate<Extent> isPresent) {
         this.saved = saved;
         saved.replayIntact(saved.start(), saved.end(), (_, record) -> {
+            savedCount++;
             Extent extent = Reader.decode(record, Extent::read);
             Extent earlier = find(extent.firstHeight());
             if (earlier != null) remove(earlier);
@@ -48,9 +55,9 @@ final class BlockIndex {
         return Long.MAX_VALUE;
     }
 
-    /// In the order of their heights.
-    Collection<Extent> extents() {
-        return byFirstHeight.values();
+    /// Those that begin before a position of their shelf, in the shelf's order.
+    List<Extent> extentsBefore(Shelf shelf, long position) {
+        return List.copyOf(onShelf(shelf).headMap(position).values());
     }
 
     /// Adds an extent, or replaces the one with the same first height, in memory only.
@@ -59,6 +66,7 @@ final class BlockIndex {
         if (replaced != null) remove(replaced);
         if (extent.count() == 0) return;
         byFirstHeight.put(extent.firstHeight(), extent);
+        onShelf(extent.shelf()).put(extent.startPosition(), extent);
         long first =
                 rangeAround(extent.firstHeight() - 1).map(HeightRange::first).orElse(extent.firstHeight());
         Long followingLast = lastByFirstOfRange.remove(extent.lastHeight() + 1);
@@ -67,6 +75,7 @@ final class BlockIndex {
 
     void remove(Extent extent) {
         byFirstHeight.remove(extent.firstHeight());
+        onShelf(extent.shelf()).remove(extent.startPosition());
         HeightRange range = rangeAround(extent.firstHeight()).orElseThrow();
         lastByFirstOfRange.remove(range.first());
         if (range.first() < extent.firstHeight()) lastByFirstOfRange.put(range.first(), extent.firstHeight() - 1);
@@ -77,6 +86,25 @@ final class BlockIndex {
     void save(Extent extent) {
         saved.append(extent.encoded());
         saved.sync();
+        savedCount++;
+    }
+
+    /// Saves the extents anew once the file is mostly about dropped ones, so that neither it nor a start grows.
+    ///
+    /// @param unsynced those that may not be saved yet
+    void compact(Collection<Extent> unsynced) {
+        if (savedCount < 4L * byFirstHeight.size() + SPARE_RECORDS) return;
+        long end = saved.end();
+        for (Extent extent : byFirstHeight.values()) {
+            if (!unsynced.contains(extent)) saved.append(extent.encoded());
+        }
+        saved.sync();
+        saved.dropBefore(end);
+        savedCount = byFirstHeight.size();
+    }
+
+    private NavigableMap<Long, Extent> onShelf(Shelf shelf) {
+        return byPosition.computeIfAbsent(shelf, _ -> new TreeMap<>());
     }
 
     /// The unbroken run of held heights that includes this one.

@@ -4,29 +4,33 @@ import static java.lang.System.Logger.Level.ERROR;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.Extent.Shelf;
 import org.jspecify.annotations.Nullable;
 
 /// The certified blocks that a node holds, by height, as encoded [StoredBlock]s. It may have gaps: a state transfer
-/// skips heights, and a block that fails its checksum is forgotten, so that it is fetched again. Confined to one loop.
-public final class BlockLog {
+/// skips heights, and a block that fails its checksum is forgotten, so that it is fetched again.
+///
+/// One loop changes it. Others may read it, and hold that loop up for one record at a time.
+public final class BlockLog implements BlockReader {
     private static final System.Logger LOG = System.getLogger(BlockLog.class.getName());
-    private static final int INDEX_SEGMENT_BYTES = 1 << 20;
+    private static final int INDEX_SEGMENT_BYTES = 64 << 10;
+    private static final int SEGMENTS_PER_PRUNE = 16;
     private static final int CACHED_EXTENTS = 64;
 
     private final Map<Shelf, RecordLog> shelves = new EnumMap<>(Shelf.class);
     private final Map<Shelf, Extent> growing = new EnumMap<>(Shelf.class);
     private final SequencedMap<Long, List<Long>> positionsByFirstHeight = new LinkedHashMap<>();
     private final BlockIndex index;
+    private final long endAtOpening;
     private long damageCount;
     private long replayHeight;
 
@@ -36,30 +40,31 @@ public final class BlockLog {
         index = new BlockIndex(
                 RecordLog.open(disk.folder("block-index"), INDEX_SEGMENT_BYTES, random), this::isPresent);
         for (Shelf shelf : Shelf.values()) scanUnindexed(shelf);
+        endAtOpening = logOf(Shelf.LIVE).end();
     }
 
     /// Adds the next block of the chain, unless the log holds that height.
-    public void append(byte[] record) {
+    public synchronized void append(byte[] record) {
         add(Shelf.LIVE, record);
     }
 
     /// Adds an old block that was missing, unless the log holds that height.
-    public void backfill(byte[] record) {
+    public synchronized void backfill(byte[] record) {
         add(Shelf.BACKFILL, record);
     }
 
     /// Has the block of this height, which is yet to come, begin an extent. It can then be read without walking
     /// through up to a segment of earlier blocks.
-    public void expectReplayFrom(long height) {
+    public synchronized void expectReplayFrom(long height) {
         replayHeight = height;
     }
 
-    public void sync() {
+    public synchronized void sync() {
         shelves.values().forEach(RecordLog::sync);
     }
 
-    /// The record of a height, or null if it is not held or turns out to be damaged.
-    public byte @Nullable [] read(long height) {
+    @Override
+    public synchronized byte @Nullable [] read(long height) {
         Extent extent = index.find(height);
         if (extent == null) return null;
         byte[] record = skipTo(extent, height);
@@ -98,75 +103,72 @@ public final class BlockLog {
         }
     }
 
-    /// The records from height `first` up to `last` or a gap, cut short to `maxBytes` but never to nothing.
-    public List<byte[]> read(long first, long last, int maxBytes) {
-        var records = new ArrayList<byte[]>();
-        long bytes = 0;
-        for (long height = first; height <= last; height++) {
-            byte[] record = read(height);
-            if (record == null) break;
-            bytes += record.length;
-            if (bytes > maxBytes && !records.isEmpty()) break;
-            records.add(record);
-        }
-        return records;
-    }
-
-    /// The first held records between two heights that concern `topic`, passing over gaps. It stops after reading
-    /// `maxBytes`, but not before it has one above `first`, which the caller may have seen already.
-    public List<byte[]> search(long first, long last, int topic, int maxBytes) {
-        var records = new ArrayList<byte[]>();
-        long bytes = 0;
-        long foundHeight = first;
-        for (long height = index.nextAbout(topic, first); height <= last; height = index.nextAbout(topic, height + 1)) {
-            byte[] record = read(height);
-            if (record == null) continue;
-            if (StoredBlock.topicsIn(record).contains(topic)) {
-                records.add(record);
-                foundHeight = height;
-            }
-            bytes += record.length;
-            if (bytes >= maxBytes && foundHeight > first) break;
-        }
-        return records;
+    @Override
+    public synchronized long nextAbout(int topic, long height) {
+        return index.nextAbout(topic, height);
     }
 
     /// The unbroken run of held heights that includes this one.
-    public Optional<HeightRange> rangeAround(long height) {
+    public synchronized Optional<HeightRange> rangeAround(long height) {
         return index.rangeAround(height);
     }
 
     /// Every unbroken run of held heights, in order.
-    public List<HeightRange> ranges() {
+    public synchronized List<HeightRange> ranges() {
         return index.ranges();
     }
 
-    public long sizeBytes() {
+    public synchronized long sizeBytes() {
         return shelves.values().stream()
                 .mapToLong(log -> log.end() - log.start())
                 .sum();
     }
 
     /// How often a read has met damage since the start.
-    public long damageCount() {
+    public synchronized long damageCount() {
         return damageCount;
+    }
+
+    /// About how many bytes these heights take, counted no further than `enough`.
+    public synchronized long bytesIn(HeightRange heights, long enough) {
+        long bytes = 0;
+        for (long height = heights.first(); height <= heights.last() && bytes < enough; ) {
+            Extent extent = index.find(height);
+            if (extent == null) break;
+            long count = Math.min(extent.lastHeight(), heights.last()) - height + 1;
+            bytes += (extent.endPosition() - extent.startPosition()) * count / extent.count();
+            height += count;
+        }
+        return bytes;
+    }
+
+    /// How many bytes of new blocks have been appended since the start.
+    public synchronized long appendedBytes() {
+        return logOf(Shelf.LIVE).end() - endAtOpening;
     }
 
     /// Drops whole segments of blocks at or below `height`, oldest first, as long as `keepBytes` remain.
     public void prune(long height, long keepBytes) {
-        for (Shelf shelf : List.of(Shelf.BACKFILL, Shelf.LIVE)) {
-            RecordLog log = logOf(shelf);
-            for (Long next; (next = log.segmentStarts().higher(log.start())) != null; ) {
-                if (sizeBytes() - (next - log.start()) < keepBytes || !dropBefore(shelf, next, height)) break;
-            }
-        }
+        prune(heights -> heights.last() <= height, keepBytes);
     }
 
-    private boolean dropBefore(Shelf shelf, long position, long maxHeight) {
-        List<Extent> dropped = index.extents().stream()
-                .filter(extent -> extent.shelf() == shelf && extent.startPosition() < position)
-                .toList();
-        if (dropped.stream().anyMatch(extent -> extent.lastHeight() > maxHeight)) return false;
+    /// The same for the segments whose every stretch of heights may go. It drops only a few, so that no call takes
+    /// long.
+    public synchronized void prune(Predicate<HeightRange> mayGo, long keepBytes) {
+        for (Shelf shelf : List.of(Shelf.BACKFILL, Shelf.LIVE)) {
+            RecordLog log = logOf(shelf);
+            for (int dropped = 0; dropped < SEGMENTS_PER_PRUNE; dropped++) {
+                Long next = log.segmentStarts().higher(log.start());
+                if (next == null || sizeBytes() - (next - log.start()) < keepBytes) break;
+                if (!dropBefore(shelf, next, mayGo)) break;
+            }
+        }
+        index.compact(growing.values());
+    }
+
+    private boolean dropBefore(Shelf shelf, long position, Predicate<HeightRange> mayGo) {
+        List<Extent> dropped = index.extentsBefore(shelf, position);
+        if (!dropped.stream().map(Extent::heights).allMatch(mayGo)) return false;
         for (Extent extent : dropped) {
             index.remove(extent);
             growing.remove(shelf, extent);
@@ -250,10 +252,7 @@ public final class BlockLog {
         RecordLog.Visitor visitor = (position, record) -> {
             if (index.find(StoredBlock.heightIn(record)) == null) note(shelf, position, record);
         };
-        List<Extent> known = index.extents().stream()
-                .filter(extent -> extent.shelf() == shelf)
-                .sorted(Comparator.comparingLong(Extent::startPosition))
-                .toList();
+        List<Extent> known = index.extentsBefore(shelf, Long.MAX_VALUE);
         long position = log.start();
         for (Extent extent : known) {
             log.replayIntact(position, extent.startPosition(), visitor);

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BlockResults;
@@ -28,6 +30,7 @@ public final class BlockStore {
     private final StorageSettings settings;
     private final LongConsumer onDurable;
     private final List<Runnable> appendListeners = new ArrayList<>();
+    private SealedHeights sealed = SealedHeights.NONE;
     private @Nullable BlockLog log;
     private @Nullable EpochLog epochLog;
     private @Nullable Certificate<Commit> newest;
@@ -60,6 +63,11 @@ public final class BlockStore {
         return isOpen;
     }
 
+    /// Counts these among its holdings. Call before [#open].
+    public void include(SealedHeights older) {
+        sealed = older;
+    }
+
     /// Must be the loop's first task.
     public void open(EpochChain founding) {
         epochLog = new EpochLog(platform.disk(), founding, platform.random());
@@ -90,13 +98,23 @@ public final class BlockStore {
         return newest == null ? 0 : newest.statement().height();
     }
 
-    public Optional<Anchor> anchor(long height) {
-        return Anchors.of(log(), height, newest);
+    /// The chain as far as the log holds it, which is without the sealed blocks that it has dropped.
+    public ChainView recent() {
+        return new ChainView(log(), newest);
     }
 
-    /// The decoded block of a height, if it is held.
+    public Optional<Anchor> anchor(long height) {
+        return recent().anchor(height);
+    }
+
+    /// The decoded block of a height, if the log holds it.
     public Optional<StoredBlock> block(long height) {
-        return Optional.ofNullable(log().read(height)).map(StoredBlock::decode);
+        return recent().block(height);
+    }
+
+    /// The results of a height, if the log holds it.
+    public Optional<BlockResults> resultsAt(long height) {
+        return recent().resultsAt(height);
     }
 
     public void learn(EpochChain epochs) {
@@ -121,21 +139,14 @@ public final class BlockStore {
     public boolean fitsBetweenNeighbours(List<StoredBlock> blocks) {
         BlockResults first = blocks.getFirst().results();
         BlockResults last = blocks.getLast().results();
-        return resultsAt(first.height() - 1)
-                        .filter(below -> !leadsTo(below, first))
-                        .isEmpty()
-                && resultsAt(last.height() + 1)
-                        .filter(above -> !leadsTo(last, above))
-                        .isEmpty();
-    }
-
-    /// The results of a height, if it is held. Unlike [#block], this hashes no operations.
-    public Optional<BlockResults> resultsAt(long height) {
-        return Optional.ofNullable(log().read(height)).map(StoredBlock::resultsIn);
-    }
-
-    private static boolean leadsTo(BlockResults earlier, BlockResults next) {
-        return earlier.history().with(earlier.commit()).equals(next.history());
+        Optional<Hash> below = recent().resultsAt(first.height() - 1)
+                .map(StoredBlock::historyAfter)
+                .or(() -> sealed.historyAfter(first.height() - 1));
+        Optional<Hash> above = recent().resultsAt(last.height() + 1)
+                .map(results -> results.history().root())
+                .or(() -> sealed.historyBefore(last.height() + 1));
+        return below.map(first.history().root()::equals).orElse(true)
+                && above.map(StoredBlock.historyAfter(last)::equals).orElse(true);
     }
 
     /// Stores old blocks that were missing, durably.
@@ -147,7 +158,12 @@ public final class BlockStore {
 
     /// Refreshes [#holdings], after the log was changed directly.
     public void publish() {
-        holdings = new Holdings(log().ranges(), newest, durableHeight, log().sizeBytes(), log().damageCount());
+        holdings = new Holdings(
+                HeightRange.union(Stream.concat(log().ranges().stream(), sealed.ranges().stream())),
+                newest,
+                durableHeight,
+                log().sizeBytes() + sealed.localBytes(),
+                log().damageCount() + sealed.damageCount());
     }
 
     private void noteCertificate(StoredBlock block) {

@@ -22,6 +22,10 @@ record Extent(Shelf shelf, long firstHeight, int count, long startPosition, long
         return firstHeight + count - 1;
     }
 
+    HeightRange heights() {
+        return new HeightRange(firstHeight, lastHeight());
+    }
+
     Extent withNext(long newEndPosition, Topics more) {
         return new Extent(shelf, firstHeight, count + 1, startPosition, newEndPosition, topics.with(more));
     }

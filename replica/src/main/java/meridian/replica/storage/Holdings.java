@@ -5,7 +5,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
 
-/// What the block log held a moment ago, for other loops to read.
+/// The blocks that a node held a moment ago, in its log or sealed, for other loops to read.
 ///
 /// @param ranges every unbroken run of heights, in order
 /// @param newest the highest certificate among those blocks

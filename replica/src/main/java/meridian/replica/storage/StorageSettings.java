@@ -3,7 +3,7 @@ package meridian.replica.storage;
 /// How a node uses its disk.
 ///
 /// @param segmentBytes the size of the block log's files, which is the unit of pruning
-/// @param tailBytes how much of the block log a node that prunes keeps in any case
+/// @param tailBytes how much of the block log a node keeps in any case, however much it has pruned or sealed
 /// @param reserveBytes the node stops when less is free, so that no vote ever meets a full disk
 public record StorageSettings(Retention retention, int segmentBytes, long tailBytes, long reserveBytes) {
     /// What a core or standby node does with old blocks. A watcher always keeps only a tail.

@@ -3,9 +3,8 @@ package meridian.replica.storage;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -13,7 +12,8 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
-import meridian.protocol.operation.BankOperations;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -100,11 +100,16 @@ public record StoredBlock(
         return List.of(blocks);
     }
 
-    static long heightIn(byte[] record) {
+    /// The history root that the commit after this one must have.
+    public static Hash historyAfter(BlockResults results) {
+        return results.history().with(results.commit()).root();
+    }
+
+    public static long heightIn(byte[] record) {
         return readHeight(new Reader(record));
     }
 
-    static Topics topicsIn(byte[] record) {
+    public static Topics topicsIn(byte[] record) {
         var in = new Reader(record);
         readHeight(in);
         return Topics.read(in);
@@ -118,33 +123,46 @@ public record StoredBlock(
         return BlockResults.read(atResults(record));
     }
 
-    /// A block's results, and one bank's batches by their position in it.
-    public record Part(BlockResults results, SortedMap<Integer, Batch> batches) {}
-
-    /// The other banks' batches are passed over without being hashed, which is most of the cost of [#decode].
-    public static Part partOf(byte[] record, int bank) {
+    /// One bank's batches with their results. The other banks' are passed over without being hashed, which is most
+    /// of the cost of [#decode].
+    public static List<Link> batchesOf(int bank, byte[] record) {
         Reader in = atResults(record);
-        var part = new Part(BlockResults.read(in), new TreeMap<>());
+        BlockResults results = BlockResults.read(in);
         BlockHeader.read(in);
+        var links = new ArrayList<Link>();
+        int firstIndex = 0;
         for (int position = 0, count = in.u32(); position < count; position++) {
+            BlockResults.OfBatch result = results.batches().get(position);
             var start = ByteBuffer.wrap(record, record.length - in.remaining(), in.remaining());
-            if (Batch.skip(in) == bank) part.batches.put(position, Batch.read(new Reader(start)));
+            if (Batch.skip(in) == bank) {
+                Batch batch = Batch.read(new Reader(start));
+                links.add(new Link(batch, result.resultOf(batch, results.height(), firstIndex), result.outcomes()));
+            }
+            firstIndex += result.outcomes().size();
         }
-        return part;
+        return links;
     }
 
-    /// All that it takes to list a block's feed entries, which their reader checks.
-    public record Unhashed(BlockResults results, List<BankOperations> batches) {
+    /// A stored block of which nothing has been hashed, and so nothing checked.
+    ///
+    /// @param header without its batches' hashes
+    public record Fields(
+            @Nullable Certificate<Commit> certificate,
+            BlockResults results,
+            BlockHeader header,
+            List<Batch.Fields> batches) {
         public long height() {
             return results.height();
         }
     }
 
-    public static Unhashed unhashed(byte[] record) {
-        Reader in = atResults(record);
-        BlockResults results = BlockResults.read(in);
-        BlockHeader.read(in);
-        return new Unhashed(results, in.list(Limits.BLOCK_BATCHES, Batch::readUnhashed));
+    public static Fields fieldsIn(byte[] record) {
+        Reader in = atCertificate(record);
+        return new Fields(
+                in.optional(Certificate::readCommit),
+                BlockResults.read(in),
+                BlockHeader.read(in),
+                in.list(Limits.BLOCK_BATCHES, Batch.Fields::read));
     }
 
     private static Reader atResults(byte[] record) {

@@ -10,6 +10,8 @@ import meridian.protocol.wire.Writer;
 /// The banks' chains and feeds that some blocks add to. The index keeps this for each extent, so finding the next
 /// batch of a bank that was idle for a month reads nothing of that month. Never changed once made.
 public record Topics(BitSet bits) implements Writable {
+    public static final Topics NONE = new Topics(new BitSet());
+
     private static final int MAX_BYTES = feedOf(AccountId.MAX_BANK) / Byte.SIZE + 1;
 
     public static int chainOf(int bank) {
@@ -30,17 +32,17 @@ public record Topics(BitSet bits) implements Writable {
         return new Topics(bits);
     }
 
-    boolean contains(int topic) {
+    public boolean contains(int topic) {
         return bits.get(topic);
     }
 
-    Topics with(Topics more) {
+    public Topics with(Topics more) {
         var union = (BitSet) bits.clone();
         union.or(more.bits);
         return new Topics(union);
     }
 
-    static Topics read(Reader in) {
+    public static Topics read(Reader in) {
         return new Topics(BitSet.valueOf(in.bytes(MAX_BYTES)));
     }
 
