@@ -4,6 +4,8 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
+import meridian.protocol.port.ObjectStore;
+import org.jspecify.annotations.Nullable;
 
 /// All that a replica may ask of its process. Every method may be called from any thread.
 public interface Platform {
@@ -14,6 +16,11 @@ public interface Platform {
 
     /// The node's data folder.
     Disk disk();
+
+    /// Where its sealed blocks go, or null if they stay in the data folder.
+    default @Nullable ObjectStore objectStore() {
+        return null;
+    }
 
     /// Unpredictable in production, so fit for keys and nonces; seeded in the simulator.
     RandomGenerator random();

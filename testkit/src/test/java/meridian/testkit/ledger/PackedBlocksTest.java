@@ -74,7 +74,7 @@ class PackedBlocksTest {
     void aTransferTakesAtMostFiftyBytes() {
         var random = new SplittableRandom(7);
         int banks = 30;
-        int accounts = 10_000;
+        long accounts = 10_000;
         var balances = OpeningBalances.generated(banks, banks * accounts, 1_000_000_000);
         var bench = new Workbench(7, banks, balances, Parameters.defaults(), Parallel.ONE_THREAD);
         bench.openings();
@@ -85,11 +85,11 @@ class PackedBlocksTest {
                 int bank = random.nextInt(banks);
                 var builder = new OperationsBuilder(bank, 5);
                 for (int i = 0; i < 5; i++) {
-                    long payee = AccountId.key(random.nextInt(banks), 1 + random.nextInt(accounts));
+                    long payee = AccountId.key(random.nextInt(banks), 1 + random.nextLong(accounts));
                     builder.transfer(
                             random.nextLong(),
                             random.nextLong(),
-                            1 + random.nextInt(accounts),
+                            1 + random.nextLong(accounts),
                             payee,
                             1 + random.nextInt(10_000));
                 }

@@ -1,0 +1,74 @@
+package meridian.replica.archive;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.util.Optional;
+import meridian.protocol.port.ObjectStoreException;
+import org.jspecify.annotations.Nullable;
+
+/// Looks after segments once they are sealed: moves them to the object store, and scans them for damage. Each step
+/// may wait for the store. Confined to one loop.
+final class Custody {
+    private static final System.Logger LOG = System.getLogger(Custody.class.getName());
+
+    private final Segments segments;
+    private final Catalogue catalogue;
+    private final @Nullable StoredCatalogue copy;
+    private final DamageScan scan;
+    private final StoreHealth writes;
+    private final StoreHealth scans;
+
+    /// @param copy null if the node has no store
+    Custody(Segments segments, @Nullable StoredCatalogue copy, DamageScan scan, StoreHealth writes, StoreHealth scans) {
+        this.segments = segments;
+        this.catalogue = segments.catalogue();
+        this.copy = copy;
+        this.scan = scan;
+        this.writes = writes;
+        this.scans = scans;
+        if (copy == null) forgetStored();
+    }
+
+    private interface Task {
+        boolean run() throws ObjectStoreException;
+    }
+
+    /// Says whether there was anything to do. A store that is full can still be scanned, so each fails by itself.
+    boolean step(long nowNanos) {
+        boolean wrote = attempt(writes, this::write);
+        boolean scanned = attempt(scans, () -> scan.step(nowNanos));
+        return wrote || scanned;
+    }
+
+    private boolean write() throws ObjectStoreException {
+        if (copy == null) return false;
+        copy.merge();
+        Optional<Entry> waiting = catalogue.next(0, page -> page.waitingCount() > 0, Entry::awaitsUpload);
+        if (waiting.isPresent()) {
+            segments.upload(waiting.get());
+            copy.changed(Catalogue.pageOf(waiting.get().segment().first()).first());
+        }
+        boolean wrotePage = copy.writeNext();
+        writes.succeeded();
+        return wrotePage || waiting.isPresent();
+    }
+
+    private static boolean attempt(StoreHealth health, Task task) {
+        if (health.isResting()) return false;
+        try {
+            boolean worked = task.run();
+            if (worked) health.succeeded();
+            return worked;
+        } catch (ObjectStoreException e) {
+            health.failed(e);
+            return false;
+        }
+    }
+
+    /// A node must not pledge what it cannot reach. The store's own copy brings them back if it is set again.
+    private void forgetStored() {
+        if (catalogue.total().storedBytes() == 0) return;
+        LOG.log(WARNING, "old blocks were in an object store and none is set now, so they count as missing");
+        for (long page : catalogue.pages(summary -> summary.storedBytes() > 0)) catalogue.remove(page, Entry::isStored);
+    }
+}

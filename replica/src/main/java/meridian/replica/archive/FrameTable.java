@@ -1,0 +1,50 @@
+package meridian.replica.archive;
+
+import static meridian.protocol.wire.MalformedException.require;
+
+import java.util.List;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+import meridian.replica.storage.HeightRange;
+import meridian.replica.storage.Topics;
+
+/// The frames of a sealed segment, in the order of their heights.
+record FrameTable(List<Frame> frames) implements Writable {
+    private static final int VERSION = 1;
+
+    record Frame(HeightRange heights, long offset, int bytes, Hash hash, Topics topics) implements Writable {
+        static Frame read(Reader in) {
+            return new Frame(new HeightRange(in.u64(), in.u64()), in.u64(), in.u32(), Hash.read(in), Topics.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(heights.first()).u64(heights.last()).u64(offset).u32(bytes);
+            out.put(hash).put(topics);
+        }
+    }
+
+    static Hash hashOf(byte[] frameOrTable) {
+        return Hash.of(Sha256.digest().digest(frameOrTable));
+    }
+
+    /// The frames from the one that holds this height on.
+    List<Frame> from(long height) {
+        int index = 0;
+        while (index < frames.size() && frames.get(index).heights().last() < height) index++;
+        return frames.subList(index, frames.size());
+    }
+
+    static FrameTable read(Reader in) {
+        require(in.u8() == VERSION, "unknown version of a sealed segment");
+        return new FrameTable(in.list(Integer.MAX_VALUE, Frame::read));
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.u8(VERSION).list(frames);
+    }
+}

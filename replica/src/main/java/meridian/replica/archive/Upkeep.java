@@ -1,0 +1,151 @@
+package meridian.replica.archive;
+
+import java.util.Objects;
+import java.util.stream.Stream;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.port.Loop;
+import meridian.protocol.port.ObjectStore;
+import meridian.replica.port.Platform;
+import meridian.replica.storage.BlockLog;
+import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.DiskLoop;
+import meridian.replica.storage.StorageSettings;
+import org.jspecify.annotations.Nullable;
+
+/// Moves a node's blocks on as they age: from the log into sealed segments, from those to the object store, or away
+/// altogether. Each copy is read back before the one before it is dropped.
+///
+/// Sealing has a loop of its own, and so has all that may wait for the store. While the store fails, sealed segments
+/// gather on the node's disk. Made and ticked on the storage loop.
+public final class Upkeep {
+    /// Sealing takes at most a quarter of a core while it keeps up.
+    private static final int RESTS_AT_EASE = 3;
+
+    /// What the node allows just now.
+    ///
+    /// @param snapshotHeight that of its oldest snapshot. A restart replays the later blocks from the log
+    /// @param prunedHeight it needs no blocks up to this one
+    /// @param seals false for a watcher, which keeps only a tail
+    /// @param isMember whether banks wait for this node's CPU
+    public record Terms(long snapshotHeight, long prunedHeight, boolean seals, boolean isMember) {}
+
+    /// Who signs the store's copy of the catalogue.
+    public record Owner(String name, SigningDomain domain, Signer identity) {}
+
+    private final Platform platform;
+    private final Archive archive;
+    private final Segments segments;
+    private final BlockLog log;
+    private final Loop clock;
+    private final StorageSettings settings;
+    private final Owner owner;
+    private final long scanBytesPerSecond;
+    private final Sealer sealer;
+    private final Chore sealing;
+    private final Chore keeping;
+    private final StoreHealth writes;
+    private final StoreHealth scans;
+    private final Growth growth = new Growth();
+    /// Belongs to the loop that keeps.
+    private @Nullable Custody custody;
+
+    private volatile Terms terms = new Terms(0, 0, false, false);
+    private volatile boolean hasBacklog;
+    private volatile ArchiveStatus status = ArchiveStatus.UNKNOWN;
+
+    /// @param scanBytesPerSecond the least pace of the scan for damage
+    public Upkeep(
+            Platform platform,
+            BlockStore store,
+            Archive archive,
+            StorageSettings settings,
+            Owner owner,
+            long scanBytesPerSecond) {
+        this.platform = platform;
+        this.archive = archive;
+        this.segments = archive.segments();
+        this.log = store.log();
+        this.clock = store.loop();
+        this.settings = settings;
+        this.owner = owner;
+        this.scanBytesPerSecond = scanBytesPerSecond;
+        this.sealer = new Sealer(log, segments, settings);
+        this.sealing = new Chore(() -> new DiskLoop(platform, "sealing"), this::seal, this::rests);
+        this.keeping = new Chore(() -> new DiskLoop(platform, "custody"), this::keep, () -> 0);
+        this.writes = new StoreHealth(clock::nanoTime);
+        this.scans = new StoreHealth(clock::nanoTime);
+    }
+
+    public void tick(Terms now) {
+        terms = now;
+        Summary sealed = segments.catalogue().total();
+        log.prune(
+                heights -> heights.last() <= now.prunedHeight
+                        || (heights.last() <= now.snapshotHeight && sealed.covers(heights)),
+                settings.tailBytes());
+        if (now.seals) {
+            sealing.wake();
+            if (segments.store() != null || sealed.recordBytes() > 0) keeping.wake();
+        }
+        status = statusOf(sealed);
+    }
+
+    /// Whether sealing has fallen behind, so that fetching more old blocks would only fill the disk. Any thread.
+    public boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    /// Any thread.
+    public ArchiveStatus status() {
+        return status;
+    }
+
+    private boolean seal() {
+        Terms now = terms;
+        if (now.prunedHeight > 0) segments.prune(now.prunedHeight);
+        boolean worked = sealer.step(now.snapshotHeight);
+        hasBacklog = worked && sealer.hasBacklog(now.snapshotHeight);
+        return worked;
+    }
+
+    private int rests() {
+        if (!hasBacklog) return RESTS_AT_EASE;
+        return terms.isMember ? 1 : 0;
+    }
+
+    private boolean keep() {
+        if (custody == null) {
+            ObjectStore store = segments.store();
+            custody = new Custody(
+                    segments,
+                    store == null
+                            ? null
+                            : new StoredCatalogue(segments, store, owner.name, owner.domain, owner.identity),
+                    new DamageScan(
+                            segments, platform.disk().folder("sealed-index"), scanBytesPerSecond, clock.nanoTime()),
+                    writes,
+                    scans);
+        }
+        return custody.step(clock.nanoTime());
+    }
+
+    private ArchiveStatus statusOf(Summary sealed) {
+        long packedBytes = sealed.localBytes() + sealed.storedBytes();
+        double kept = packedBytes == 0 ? 1 : (double) packedBytes / sealed.recordBytes();
+        String failure = Stream.of(writes.failure(), scans.failure(), archive.readFailure())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        boolean isUploading = segments.store() != null && writes.failure() == null;
+        boolean isPruning = terms.prunedHeight > 0 && packedBytes == 0;
+        return new ArchiveStatus(
+                log.sizeBytes(),
+                sealed.localBytes(),
+                sealed.storedBytes(),
+                Math.max(0, platform.disk().freeBytes() - settings.reserveBytes()),
+                Math.round(kept * growth.perSecond(log.appendedBytes(), clock.nanoTime())),
+                !terms.seals || isUploading || isPruning,
+                failure);
+    }
+}
