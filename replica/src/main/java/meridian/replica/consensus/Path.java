@@ -37,8 +37,8 @@ public record Path(
         return links.isEmpty() ? root.timeMillis() : links.getLast().header.timeMillis();
     }
 
-    public boolean carries(Bytes act) {
-        return links.stream().anyMatch(link -> link.header.acts().contains(act));
+    public List<Bytes> acts() {
+        return links.stream().flatMap(link -> link.header.acts().stream()).toList();
     }
 
     /// The heads that execution will reach at the end of the links.

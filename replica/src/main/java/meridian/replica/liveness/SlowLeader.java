@@ -7,21 +7,23 @@ import meridian.replica.pool.Pooled;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 
-/// Spots a leader that stays under every timeout and is still slow: for several banks, and most of the active ones,
-/// most
-/// batches are notarized later than the network explains. So no one bank can frame it.
+/// Spots a leader that stays under every timeout and is still slow: for most of the active banks, most batches are
+/// notarized later than the network explains. A bank can make its own batches late, so they must be more than f banks,
+/// or all of several.
 ///
 /// Such a leader is skipped and not doubted, since a view change would cost more than the rest of its turn.
 public final class SlowLeader {
     private final Timing timing;
     private final Timeouts timeouts;
+    private final int faults;
 
     /// For each bank, how many more of its batches were late than prompt in this window.
     private final Map<Integer, Integer> lateInExcess = new HashMap<>();
 
     private long windowStartNanos;
 
-    public SlowLeader(Timing timing, Timeouts timeouts, long nowNanos) {
+    public SlowLeader(Timing timing, Timeouts timeouts, int faults, long nowNanos) {
+        this.faults = faults;
         this.timing = timing;
         this.timeouts = timeouts;
         windowStartNanos = nowNanos;
@@ -37,7 +39,8 @@ public final class SlowLeader {
         if (nowNanos - windowStartNanos < timing.nanos(Span.DOUBT)) return false;
         long lateBanks =
                 lateInExcess.values().stream().filter(excess -> excess > 0).count();
-        boolean slow = lateBanks > 1 && 2 * lateBanks > lateInExcess.size();
+        int banks = lateInExcess.size();
+        boolean slow = lateBanks > 1 && (lateBanks == banks || lateBanks > Math.max(faults, banks / 2));
         lateInExcess.clear();
         windowStartNanos = nowNanos;
         return slow;

@@ -18,14 +18,9 @@ public final class TurnAccounts {
     private static final int TOLERATED_WASTE_BYTES = 256 << 10;
 
     private static final class Account {
-        final long openedNanos;
         final Set<Peer.Node> ledSince = new HashSet<>();
         long heldNanos;
         long wasteBytes;
-
-        Account(long openedNanos) {
-            this.openedNanos = openedNanos;
-        }
     }
 
     private final Timing timing;
@@ -39,16 +34,20 @@ public final class TurnAccounts {
         this.timing = timing;
     }
 
-    /// The turn has come to this member. An old account lapses, or views that all fail would use up every member's.
-    public void began(Peer.Node leader, long nowNanos) {
+    /// The turn has come to this member.
+    public void began(Peer.Node leader) {
         if (holder != null) {
-            Account last = of(holder, nowNanos);
-            last.heldNanos += turnNanos;
-            last.ledSince.clear();
+            of(holder).heldNanos += turnNanos;
+            of(holder).ledSince.clear();
         }
         holder = leader;
         turnNanos = 0;
-        accounts.values().removeIf(account -> nowNanos - account.openedNanos > timing.nanos(Span.MEMORY));
+    }
+
+    /// More views in a row have failed than liars can lead, so the time that they took says nothing of their leaders.
+    public void forgive() {
+        accounts.clear();
+        holder = null;
     }
 
     /// The turn has lasted this much longer.
@@ -57,13 +56,18 @@ public final class TurnAccounts {
     }
 
     /// Takes each final block in turn, and says whether its proposer has now wasted too much.
-    public boolean led(Peer.Node proposer, long wasteBytes, int faults, long nowNanos) {
-        Account own = of(proposer, nowNanos);
+    public boolean led(Peer.Node proposer, long wasteBytes, int faults) {
+        Account own = of(proposer);
         accounts.values().forEach(account -> account.ledSince.add(proposer));
         own.ledSince.clear();
         own.wasteBytes += wasteBytes;
-        accounts.values().removeIf(account -> !account.equals(own) && account.ledSince.size() >= faults);
+        accounts.values().removeIf(account -> account.ledSince.size() >= faults);
         return wasteBytes > 0 && own.wasteBytes > TOLERATED_WASTE_BYTES;
+    }
+
+    /// What the member may yet waste.
+    public long spareBytes(Peer.Node leader) {
+        return TOLERATED_WASTE_BYTES - of(leader).wasteBytes;
     }
 
     /// Whether the member's turn has outlasted what others said of it before it began.
@@ -73,7 +77,7 @@ public final class TurnAccounts {
 
     /// Whether the member should hand over.
     public boolean isUsedUp(Peer.Node leader) {
-        return heldNanos(leader) >= timing.nanos(Span.TURN);
+        return heldNanos(leader) >= timing.nanos(Span.TURN) || spareBytes(leader) < TOLERATED_WASTE_BYTES / 2;
     }
 
     /// Whether it should have by now, even if it was idle and its last block took the whole timeout.
@@ -82,11 +86,10 @@ public final class TurnAccounts {
     }
 
     private long heldNanos(Peer.Node member) {
-        Account account = accounts.get(member);
-        return (account == null ? 0 : account.heldNanos) + (member.equals(holder) ? turnNanos : 0);
+        return of(member).heldNanos + (member.equals(holder) ? turnNanos : 0);
     }
 
-    private Account of(Peer.Node member, long nowNanos) {
-        return accounts.computeIfAbsent(member, _ -> new Account(nowNanos));
+    private Account of(Peer.Node member) {
+        return accounts.computeIfAbsent(member, _ -> new Account());
     }
 }

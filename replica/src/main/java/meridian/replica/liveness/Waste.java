@@ -3,6 +3,7 @@ package meridian.replica.liveness;
 import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.proof.BatchResult;
+import meridian.protocol.wire.Bytes;
 
 /// What execution had no use for in a final block. It would pass for congestion, and every archive has to keep it.
 ///
@@ -16,6 +17,11 @@ public record Waste(long actBytes, long batchBytes) {
     /// revocation. A bank can time that as it likes, so batches do not count just after a change to the banks.
     public long bytes(boolean banksJustChanged) {
         return actBytes + (banksJustChanged ? 0 : batchBytes);
+    }
+
+    /// The most that this act can come to.
+    public static long atRisk(Bytes act) {
+        return (long) act.size() + LEAST_ACT_BYTES;
     }
 
     public static Waste of(Block block, List<BatchResult> results, int enactedActs) {

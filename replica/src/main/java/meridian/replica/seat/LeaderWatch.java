@@ -1,15 +1,19 @@
 package meridian.replica.seat;
 
 import java.lang.System.Logger.Level;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Descent;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.vote.Vote;
 import meridian.replica.consensus.BlockTree;
@@ -43,6 +47,7 @@ final class LeaderWatch {
     private final Consensus consensus;
     private final BlockTree tree;
     private final Heartbeats heartbeats;
+    private final Map<Integer, Long> votedHeights = new HashMap<>();
     private Turn turn;
     private Doubts doubts;
     private long view;
@@ -58,8 +63,11 @@ final class LeaderWatch {
     /// Why this node left the view. Doubts that come later are mostly the effect of that.
     private Doubt cause = Doubt.NONE;
 
-    /// Whose turn it is by the final chain, and so who answers for the view's end if no [Fault] does.
-    private int answerable;
+    /// Whether that member is known to have had the block that it must build on, which liars could keep from it.
+    private boolean wasReady;
+
+    /// Whom this node's own doubt is against, if anyone can be blamed for it.
+    private int blamed = Committee.NO_SEAT;
 
     LeaderWatch(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Heartbeats heartbeats) {
         this.seat = seat;
@@ -81,29 +89,28 @@ final class LeaderWatch {
         viewNanos = nowNanos;
         checkedHeight = 0;
         fault = null;
+        votedHeights.clear();
         doubts = new Doubts(node.timing(), seat.committee().faults());
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
+        if (isInOutage()) node.turns().forgive();
         startClock();
-        answerable = turn.leader();
         LOG.log(
                 Level.INFO,
                 "epoch " + seat.epoch() + " view " + view + " is led by "
-                        + seat.peer(answerable).name());
+                        + seat.peer(timed).name());
         heartbeats.latest().forEach((member, heartbeat) -> note(member, heartbeat, nowNanos));
         judge();
     }
 
     private void ended(Doubt why, long nowNanos) {
-        Fault shown = standingFault(nowNanos);
-        if (shown != null) answerable = shown.proposer();
         node.timeouts().viewChanged(nowNanos);
         node.viewChanges().merge(why, 1L, Long::sum);
-        if (why != Doubt.EXPIRED && why != Doubt.NONE) node.health().demote(seat.peer(answerable), nowNanos);
+        if (blamed != Committee.NO_SEAT && doubts.of(seat.index(), nowNanos) != Doubt.NONE)
+            node.health().demote(seat.peer(blamed), nowNanos);
         LOG.log(
                 Level.INFO,
-                "view " + view + " ended in the turn of "
-                        + seat.peer(answerable).name() + ": " + why);
+                "view " + view + " ended in the turn of " + seat.peer(timed).name() + ": " + why);
     }
 
     private Turn newTurn(long quietNanos) {
@@ -116,7 +123,7 @@ final class LeaderWatch {
                 nowNanos,
                 new Obligations(
                         node.timing(), node.timeouts(), node.load(), consensus.finalHeight(), quietNanos, nowNanos),
-                new SlowLeader(node.timing(), node.timeouts(), nowNanos));
+                new SlowLeader(node.timing(), node.timeouts(), seat.committee().faults(), nowNanos));
     }
 
     /// Follows the turn to the next leader, if it has passed.
@@ -132,7 +139,8 @@ final class LeaderWatch {
 
     private void startClock() {
         timed = turn.leader();
-        node.turns().began(seat.peer(timed), seat.now());
+        wasReady = votedHeights.getOrDefault(timed, -1L) >= turn.baseHeight();
+        node.turns().began(seat.peer(timed));
     }
 
     private void countTime() {
@@ -181,9 +189,9 @@ final class LeaderWatch {
         if (block.version() == 1) return;
         int proposer = block.descent().proposer();
         boolean pads = node.turns()
-                .led(seat.peer(proposer), wasteBytes, seat.committee().faults(), seat.now());
+                .led(seat.peer(proposer), wasteBytes, seat.committee().faults());
         if (block.view() != view) return;
-        answerable = block.descent().successor();
+        wasReady |= proposer == timed;
         if (!pads) return;
         fault = new Fault(Doubt.PADDING, proposer, seat.now());
         judge();
@@ -192,6 +200,8 @@ final class LeaderWatch {
     void heard(int member, ConsensusMessage message, long arrivedNanos) {
         node.silence().heard(member, arrivedNanos);
         if (message instanceof Heartbeat heartbeat) note(member, heartbeat, arrivedNanos);
+        if (message instanceof Voted(var vote) && vote.statement().view() == view)
+            votedHeights.merge(member, vote.statement().height(), Math::max);
         boolean ownSilenceEnds = member == turn.leader() && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
         if (ownSilenceEnds || message instanceof Nullified || (message instanceof Heartbeat beat && beat.suspects()))
             judge();
@@ -262,11 +272,20 @@ final class LeaderWatch {
 
     void raise(Doubt found) {
         long nowNanos = seat.now();
+        if (blamed == Committee.NO_SEAT || doubts.of(seat.index(), nowNanos) == Doubt.NONE) blamed = blame(found);
         doubts.found(seat.index(), found, nowNanos);
         heartbeats.say(doubts.of(seat.index(), nowNanos));
         if (!doubts.endTheView(consensus.nullifiers(), nowNanos)) return;
         if (cause == Doubt.NONE) cause = doubts.cause(nowNanos);
         consensus.nullify();
+    }
+
+    /// Liars can end a view in anyone's turn, so only what this node saw for itself counts against a member.
+    private int blame(Doubt found) {
+        Fault shown = standingFault(seat.now());
+        if (found == Doubt.NONE || found == Doubt.EXPIRED || found == Doubt.RESIGNED) return Committee.NO_SEAT;
+        if (shown != null) return shown.proposer();
+        return wasReady && (timed == turn.leader() || found == Doubt.OUT_OF_TURN) ? timed : Committee.NO_SEAT;
     }
 
     private Doubt findDoubt(long nowNanos) {
@@ -275,9 +294,8 @@ final class LeaderWatch {
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
-        // If more leaders in a row have failed than can be faulty, this pause keeps the views from spinning.
-        if (node.timeouts().failedViews() > seat.committee().faults()
-                && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
+        // This pause keeps the views from spinning.
+        if (isInOutage() && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
         if (node.cheats().contains(seat.committee().member(leader).votingKey())) return Doubt.CHEATING;
         if (heartbeats.isGone(leader) || silenceDeadline().stream().anyMatch(deadline -> nowNanos - deadline >= 0))
             return Doubt.SILENT;
@@ -293,6 +311,11 @@ final class LeaderWatch {
 
     private @Nullable Fault standingFault(long nowNanos) {
         return fault != null && nowNanos - fault.foundNanos() < node.timing().nanos(Span.TURN) ? fault : null;
+    }
+
+    /// Whether more leaders in a row have failed than can be faulty.
+    private boolean isInOutage() {
+        return node.timeouts().failedViews() > seat.committee().faults();
     }
 
     private boolean isLeader() {

@@ -1,5 +1,6 @@
 package meridian.replica.seat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import meridian.protocol.chain.Batch;
@@ -19,6 +20,7 @@ import meridian.replica.consensus.Path;
 import meridian.replica.flow.FairSelector;
 import meridian.replica.flow.InFlight;
 import meridian.replica.flow.Pace;
+import meridian.replica.liveness.Waste;
 import meridian.replica.pool.ActPool;
 import meridian.replica.pool.Heads;
 import meridian.replica.timing.Span;
@@ -112,11 +114,7 @@ final class Proposer {
                 .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
         List<Batch> batches = selector.select(
                 heads, budgetBytes, inFlight::assuredBytes, (batch, taken) -> gate.lets(batch, taken, nowNanos));
-        List<Bytes> acts = node.acts().waiting().stream()
-                .map(ActPool.Waiting::act)
-                .filter(act -> !path.carries(act))
-                .limit(Limits.BLOCK_ACTS)
-                .toList();
+        List<Bytes> acts = actsAfter(path);
         boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);
         if (batches.isEmpty() && acts.isEmpty() && !due) {
             isIdle = budgetBytes > 0;
@@ -137,6 +135,23 @@ final class Proposer {
 
         if (!batches.isEmpty()) keepBeating(nowNanos);
         if (next != seat.index()) turnView = 0;
+    }
+
+    /// Any act may be refused when its turn comes, so it risks no more than voters would tolerate.
+    private List<Bytes> actsAfter(Path path) {
+        var acts = new ArrayList<Bytes>();
+        List<ActPool.Waiting> waiting = node.acts().waiting();
+        if (waiting.isEmpty()) return acts;
+        List<Bytes> carried = path.acts();
+        long spareBytes = node.turns().spareBytes(seat.peer(seat.index()))
+                - carried.stream().mapToLong(Waste::atRisk).sum();
+        for (ActPool.Waiting next : waiting) {
+            if (carried.contains(next.act())) continue;
+            spareBytes -= Waste.atRisk(next.act());
+            if (spareBytes < 0 || acts.size() == Limits.BLOCK_ACTS) break;
+            acts.add(next.act());
+        }
+        return acts;
     }
 
     /// The next epoch's first block, with all that has waited since the block that ends this one, if anything has.

@@ -15,20 +15,21 @@ import org.junit.jupiter.api.Test;
 
 class SlowLeaderTest {
     private final Timing timing = Timing.DEFAULT.with(Span.COLD_ALLOWANCE, Duration.ZERO);
-    private final SlowLeader judge = new SlowLeader(timing, new Timeouts(timing, new Load(timing)), 0);
+    private final SlowLeader judge = new SlowLeader(timing, new Timeouts(timing, new Load(timing)), 2, 0);
     private long nowNanos;
 
     @Test
     void aWindowInWhichMostBanksAreServedLateMakesIt() {
-        assertFalse(serve(29, 2, 3));
-        assertTrue(serve(1, 2, 3));
+        assertFalse(serve(29, 3, 5));
+        assertTrue(serve(1, 3, 5));
         assertFalse(serve(30, 0, 3));
     }
 
     @Test
-    void neitherTheOnlyActiveBankNorHalfOfThemCanFrameIt() {
+    void neitherTheOnlyActiveBankNorFOfThemNorHalfCanFrameIt() {
         assertFalse(serve(90, 1, 1));
-        assertFalse(serve(90, 2, 4));
+        assertFalse(serve(90, 2, 3));
+        assertFalse(serve(90, 3, 6));
     }
 
     @Test

@@ -40,30 +40,31 @@ class TurnAccountsTest {
 
     @Test
     void earlierLeadersBlocksThatAreExecutedLateDoNotLengthenATurn() {
-        accounts.began(ONE, 0);
+        accounts.began(ONE);
         accounts.held(1500 * MILLI);
-        accounts.led(TWO, 0, FAULTS, 0);
-        accounts.led(THREE, 0, FAULTS, 0);
+        accounts.led(TWO, 0, FAULTS);
+        accounts.led(THREE, 0, FAULTS);
         assertTrue(accounts.isUsedUp(ONE));
     }
 
     @Test
     void viewsThatAllFailUseUpNobodysTurnForGood() {
         hold(ONE, 2000);
-        accounts.began(ONE, 11_000 * MILLI);
+        accounts.forgive();
+        accounts.began(ONE);
         assertFalse(accounts.isUsedUp(ONE));
     }
 
     @Test
     void wasteAddsUpForItsOwnProposerAlone() {
-        assertFalse(accounts.led(ONE, 200 << 10, FAULTS, 0));
-        assertFalse(accounts.led(TWO, 100 << 10, FAULTS, 0));
-        assertTrue(accounts.led(ONE, 100 << 10, FAULTS, 0));
+        assertFalse(accounts.led(ONE, 200 << 10, FAULTS));
+        assertFalse(accounts.led(TWO, 100 << 10, FAULTS));
+        assertTrue(accounts.led(ONE, 100 << 10, FAULTS));
     }
 
     private void hold(Peer.Node leader, long millis) {
-        accounts.began(leader, 0);
+        accounts.began(leader);
         accounts.held(millis * MILLI);
-        accounts.led(leader, 0, FAULTS, 0);
+        accounts.led(leader, 0, FAULTS);
     }
 }

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +19,8 @@ import meridian.protocol.act.Change;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Doubt;
@@ -171,6 +176,27 @@ class BoundedTermTest {
         consortium.within(ofMillis(70)).await("another view", () -> consortium.view() > 1);
         consortium.runFor(ofMillis(200));
         assertEquals(Map.of(Doubt.SILENT, 1L), viewChanges());
+    }
+
+    /// A look at each tick would come up to 10 ms later.
+    @Test
+    void everyVoterDoubtsAFrozenLeaderTheMomentItsSilenceIsTooLong() {
+        var near = Simulation.withSeed(1).cores(7).sites(1).banks(2).start();
+        near.startTraffic(200);
+        near.runFor(ofMillis(500));
+        SimNode leader = near.leader();
+        var lastWords = new ArrayList<Duration>();
+        var doubts = new HashMap<String, Duration>();
+        near.network().tap((machine, message) -> {
+            if (machine.equals(leader.name()) && message instanceof ConsensusMessage) lastWords.add(near.now());
+            if (message instanceof Heartbeat beat && beat.suspects()) doubts.putIfAbsent(machine, near.now());
+        });
+        near.runFor(ofMillis(20));
+        leader.pause();
+        near.await("another view", () -> near.view() > 1);
+
+        Duration slowest = Collections.max(doubts.values()).minus(lastWords.getLast());
+        assertTrue(doubts.size() > 2 && slowest.compareTo(ofMillis(32)) < 0, slowest::toString);
     }
 
     @Test

@@ -4,9 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
@@ -64,6 +67,17 @@ final class Plots {
     /// Why views have ended so far, as one member counts them.
     static Map<Doubt, Long> viewChanges(SimNode member) {
         return member.replica().orderingReport().viewChanges();
+    }
+
+    /// The seats that this member would give no turn, by its heartbeats of the next tenth of a second.
+    static Set<Integer> skippedBy(Consortium consortium, SimNode member) {
+        var skipped = new TreeSet<Integer>();
+        consortium.network().tap((machine, message) -> {
+            if (message instanceof Heartbeat beat && machine.equals(member.name()))
+                BitSet.valueOf(new long[] {beat.skips()}).stream().forEach(skipped::add);
+        });
+        consortium.runFor(Duration.ofMillis(100));
+        return Set.copyOf(skipped);
     }
 
     static void tellMembers(Message message, Hands hands) {

@@ -11,9 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
@@ -142,16 +140,7 @@ class StolenTurnsTest {
         consortium.runFor(ofMillis(800));
         assertEquals(Map.of(cause, 1L), Plots.viewChanges(members.getLast()));
 
-        var skipped = new TreeSet<Integer>();
-        consortium.network().tap((machine, message) -> {
-            if (message instanceof Heartbeat beat
-                    && machine.equals(members.getLast().name()))
-                IntStream.range(0, members.size())
-                        .filter(seat -> (beat.skips() >> seat & 1) != 0)
-                        .forEach(skipped::add);
-        });
-        consortium.runFor(ofMillis(100));
-        assertEquals(Set.of(0), skipped);
+        assertEquals(Set.of(0), Plots.skippedBy(consortium, members.getLast()));
     }
 
     /// Orders a new key for its accomplice shortly before each of its turns would end.

@@ -1,8 +1,10 @@
 package meridian.testkit.scenario;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.message.Doubt;
 import meridian.replica.timing.Span;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
@@ -21,5 +23,16 @@ class UnfinishedTurnsTest {
         consortium.network().drop(sent -> sent.carries(Voted.class));
 
         consortium.within(ofSeconds(4)).await("another view", () -> consortium.view() > 1);
+    }
+
+    /// Failed views use up their leaders' turns. Once all are overdrawn, no view would last long enough to succeed.
+    @Test
+    void aLongOutageLeavesEveryLeaderItsWholeTimeout() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        consortium.members().getLast().kill();
+        consortium.network().drop(sent -> sent.carries(Voted.class));
+        consortium.runFor(ofSeconds(25));
+
+        assertFalse(Plots.viewChanges(consortium.members().getFirst()).containsKey(Doubt.OUT_OF_TURN));
     }
 }
