@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.evidence.Offence;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
@@ -49,12 +50,18 @@ final class Denials {
             Map.Entry<Long, Signed<?>> highest = highestBinding.floorEntry(nullify.view());
             return highest == null ? null : Misbehaviour.of(highest.getValue(), signed);
         }
-        if (Oath.boundBy(signed.statement()) != oath) return null;
-        for (Signed<?> nullify : lowestNullify.tailMap(rankOf(signed).view()).values()) {
-            Misbehaviour conflict = Misbehaviour.of(signed, nullify);
-            if (conflict != null) return conflict;
-        }
-        return null;
+        Signed<?> denial = denialOf(signed.statement());
+        return denial == null ? null : Misbehaviour.of(signed, denial);
+    }
+
+    /// Of the NULLIFYs that deny this statement, the one that denies most.
+    @Nullable
+    Signed<?> denialOf(Statement binding) {
+        if (Oath.boundBy(binding) != oath) return null;
+        return lowestNullify.tailMap(Oath.rankOf(binding).view()).values().stream()
+                .filter(nullify -> Offence.of(binding, nullify.statement()) != null)
+                .min(oath.lowestFirst())
+                .orElse(null);
     }
 
     /// Whether no NULLIFY held for that view denies as much.

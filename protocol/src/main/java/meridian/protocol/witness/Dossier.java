@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.Offence;
 import meridian.protocol.flow.TokenBucket;
@@ -140,6 +141,10 @@ final class Dossier {
     /// Whether it swears to a lower lock or tip than every NULLIFY held for that view.
     boolean deniesMore(Nullify nullify) {
         return denials.stream().anyMatch(each -> each.deniesMore(nullify));
+    }
+
+    Stream<Signed<?>> denialsOf(Statement binding) {
+        return denials.stream().flatMap(each -> Stream.ofNullable(each.denialOf(binding)));
     }
 
     /// Notes an unchecked statement that went into the window.

@@ -34,6 +34,10 @@ final class Dossiers {
         return seats == null || signed.seat() >= seats.size() ? null : seats.get(signed.seat());
     }
 
+    List<Dossier> in(long epoch) {
+        return byEpoch.getOrDefault(epoch, List.of());
+    }
+
     List<Dossier> all() {
         return byEpoch.values().stream().flatMap(List::stream).toList();
     }

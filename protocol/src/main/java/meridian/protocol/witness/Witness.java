@@ -10,7 +10,6 @@ import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
-import meridian.protocol.evidence.Offence;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.EvidenceMessage;
@@ -67,6 +66,7 @@ public final class Witness implements Receiver {
     private final VoteTracer voteTracer;
     private final Gossip gossip;
     private final Inquest inquest;
+    private final Counterparts counterparts;
 
     private final List<Commit> unreported = new ArrayList<>();
     private final Set<Peer> disputedLately = new HashSet<>();
@@ -92,7 +92,8 @@ public final class Witness implements Receiver {
         window = new Window(settings, senders);
         dossiers = new Dossiers(settings.straysPerSecond());
         errands = new Errands(loop, host);
-        gossip = new Gossip(network, session, settings.reportsEveryResult(), this::concernsGateways);
+        counterparts = new Counterparts(window, dossiers);
+        gossip = new Gossip(network, session, settings.reportsEveryResult(), counterparts::concernsGateways);
         charges = new Charges(epochs, host, senders, proof -> {
             gossip.proofs.add(proof, loop.nanoTime());
             mustReportNow = true;
@@ -152,6 +153,7 @@ public final class Witness implements Receiver {
         inbox.add(() -> {
             intake.settle(result, view, loop.nanoTime());
             inquest.settled(result);
+            counterparts.settled(result, view);
             if (settings.reportsEveryResult()) unreported.add(result);
         });
     }
@@ -281,19 +283,6 @@ public final class Witness implements Receiver {
         parents.compareWithChild(stray);
     }
 
-    /// A gateway holds only results. A vote or an OUTCOME can conflict with those only where a result was decided, and
-    /// all
-    /// others would cost it checks just when a leader has failed.
-    private boolean concernsGateways(Signed<?> stray) {
-        Vote vote = Offence.voteIn(stray.statement());
-        if (vote == null) return true;
-        Slot slot = window.find(Place.of(vote));
-        return slot != null
-                && vote.kind() != Vote.Kind.PROPOSE
-                && (slot.rewrites(stray.statement())
-                        || (Frontier.isDecisive(stray, slot) && !slot.agrees(stray.statement())));
-    }
-
     private void hasten(Signed<?> proposal) {
         examiner.hasten(proposal, loop.nanoTime());
         mustReportNow = true;
@@ -319,6 +308,7 @@ public final class Witness implements Receiver {
     private void traceVotes() {
         lastVotes.check();
         voteTracer.traceDue();
+        counterparts.takeNewDenials().forEach(denial -> gossip.strays.add(denial, loop.nanoTime()));
     }
 
     private void reportResults() {

@@ -87,6 +87,21 @@ class OutcomeLaneTest {
     }
 
     @Test
+    void aGatewayHearsOfANullifyOnlyOnceItDeniesAFinalBlock() {
+        settle(4, 1);
+        member.sees(signed(
+                new Nullify(
+                        1, 1, new Rank(1, 4), new Tip(new Rank(1, 4), result(4).block())),
+                2));
+        world.pass(ofSeconds(3));
+        assertTrue(gateway.sentBytes < 200, gateway.sentBytes + " bytes");
+
+        settle(5, 1);
+        gateway.sees(signed(outcome(LOCKED, 1, result(5)), 2));
+        assertWatcherProves("core-3 finalize_and_skip");
+    }
+
+    @Test
     void aTipOnARivalBlockMeetsTheOutcomeOfThatHeight() {
         gateway.sees(signed(outcome(VOTED, 1, result(5)), 2));
         settle(5, 1);
