@@ -59,7 +59,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${test.forks}</forkCount>
-          <runOrder>alphabetical</runOrder>
+          <!-- The seed search is the longest, so it must not start last. -->
+          <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
             <MERIDIAN_OPTS>${test.processFlags}</MERIDIAN_OPTS>
             <MERIDIAN_NODE_OPTS>${test.processFlags}</MERIDIAN_NODE_OPTS>
