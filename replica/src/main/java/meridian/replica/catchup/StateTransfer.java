@@ -32,7 +32,7 @@ final class StateTransfer {
     private static final int MAX_PEERS = 4;
     private static final int TIMEOUT_PATIENCES = 4;
     /// Fetching and loading this many accounts takes about as long as replaying one operation.
-    private static final int ACCOUNTS_PER_WORK = 10;
+    private static final int ACCOUNTS_PER_WORK = 20;
     /// A watcher does not audit the blocks that it skips, so it skips only when it is much further behind.
     private static final int WATCHER_RELUCTANCE = 8;
     /// A download that would need more checks than this at its present pace is open to a better offer.
@@ -47,9 +47,11 @@ final class StateTransfer {
     private final Shunned shunned;
     private final SnapshotMarket market;
     private final Timeouts timeouts;
+    private final TransferPrice price = new TransferPrice();
     private boolean lookedForDraft;
     private @Nullable Asked asked;
     private @Nullable Download download;
+    private long begunNanos;
     private long checkedNanos;
     private int missingAtCheck;
     private boolean crawls;
@@ -122,6 +124,7 @@ final class StateTransfer {
         Phase phase = context.status().phase();
         if (phase == Phase.DIVERGED || !context.follower().blocks().isOpen()) return;
         if (!lookedForDraft) resume();
+        if (phase == Phase.FOLLOWING) measureReplay(context.status());
         if (phase != Phase.LOADING) loadIfQuicker();
         long overdueNanos = loop.nanoTime() - TIMEOUT_PATIENCES * timeouts.patienceNanos();
         if (asked != null && asked.nanos() - overdueNanos < 0) {
@@ -143,6 +146,11 @@ final class StateTransfer {
         }
         if (checkedNanos - overdueNanos < 0) reconsider(current);
         request(current);
+    }
+
+    private void measureReplay(FollowerStatus status) {
+        if (fetcher.target().isFarAheadOf(status)) price.look(status.executedHeight(), status.work(), loop.nanoTime());
+        else price.forget();
     }
 
     /// Replay goes on beside a download that may never end. Beside any other it would only take its CPU.
@@ -194,7 +202,8 @@ final class StateTransfer {
         if (offer.height() <= Math.max(status.executedHeight(), newestHeld().height())) return false;
         if (offer.height() > fetcher.target().height()) return false;
         if (status.phase() == Phase.STATELESS || (status.isFollowing() && fetcher.nextBlockIsGone())) return true;
-        long worthwhile = (context.settings().snapshotWork() / 2 + transferWork())
+        if (price.isBeingMeasured()) return false;
+        long worthwhile = (context.settings().snapshotWork() / 2 + Math.max(transferWork(), price.work()))
                 * (context.follower().audits() ? WATCHER_RELUCTANCE : 1);
         return offer.work() - Math.max(ownWork(offer), newestHeld().work()) > worthwhile;
     }
@@ -233,6 +242,7 @@ final class StateTransfer {
                 manifest.chunkCount(),
                 manifest.height());
         download = started;
+        begunNanos = loop.nanoTime();
         checkedNanos = loop.nanoTime();
         missingAtCheck = started.missingCount();
         crawls = false;
@@ -267,29 +277,21 @@ final class StateTransfer {
     private void finish(Download done) {
         LOG.log(INFO, "fetched the state at height {0,number,#}", done.height());
         timeouts.reset();
+        price.fetched(done.height(), Work.of(done.manifest()), loop.nanoTime() - begunNanos, loop.nanoTime());
         download = null;
         progress = null;
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());
-        if (asked == null && context.status().isFollowing())
-            market.best(this::isWanted).filter(market::isWidelyHeld).ifPresent(this::askForManifest);
         loadIfQuicker();
     }
 
-    /// Replay may have come so close to a fetched snapshot that loading it would take longer. Nor is one loaded that
-    /// the next is sure to replace.
+    /// Replay may have come so close to a fetched snapshot that loading it would take longer.
     private void loadIfQuicker() {
         FollowerStatus status = context.status();
         SnapshotOffer held = newestHeld();
         boolean canReplay = status.isFollowing() && !fetcher.nextBlockIsGone();
-        if (held.height() <= status.executedHeight() || (status.isFollowing() && expectsNewer())) return;
+        if (held.height() <= status.executedHeight()) return;
         if (!canReplay || held.work() - status.work() >= transferWork() / 2)
             context.follower().jumpTo(held.height());
-    }
-
-    private boolean expectsNewer() {
-        return download != null
-                ? market.isWidelyHeld(download.height()) && !crawls
-                : asked != null && market.isWidelyHeld(asked.height());
     }
 
     private SnapshotOffer newestHeld() {
