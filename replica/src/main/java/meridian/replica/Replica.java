@@ -14,6 +14,7 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.proof.BlockResults;
@@ -57,7 +58,7 @@ public final class Replica implements Part {
         SigningDomain domain = genesis.domain(config.scheme());
         String name = config.name();
         follower = new Follower(platform, genesis, config.scheme(), name, config.follower(), config.openingBalances());
-        catchup = new Catchup(platform, follower, config.identity());
+        catchup = new Catchup(platform, follower, config.identity(), new AboveCatchup());
         ordering = new Ordering(platform, domain, name, config.ordering(), new BeneathOrdering());
         membership = new Membership(platform, domain, name, config.identity(), new Keys());
         accountability =
@@ -80,19 +81,28 @@ public final class Replica implements Part {
 
     @Override
     public void receive(Peer from, Message message) {
-        if (!accountability.admit(from, message)) return;
+        if ((catchup.isAside() && isLiveTraffic(message)) || !accountability.admit(from, message)) return;
         for (Part part : parts) part.receive(from, message);
+    }
+
+    /// What orders single blocks. Heartbeats, changes of view and certificates of results are not among it.
+    private static boolean isLiveTraffic(Message message) {
+        return message instanceof ConsensusMessage.Proposal
+                || message instanceof ConsensusMessage.Voted
+                || message instanceof ConsensusMessage.Committed
+                || message instanceof ConsensusMessage.Beat
+                || message instanceof ConsensusMessage.RelayedBatch;
     }
 
     @Override
     public boolean wants(Peer from, Lane lane) {
-        return !(from instanceof Peer.Gateway && lane == Lane.DATA && catchup.isFarBehind());
+        return !(from instanceof Peer.Gateway && lane == Lane.DATA && catchup.isAside());
     }
 
     /// Blocks, states and the offers of them come from nodes, on the other lanes.
     @Override
     public boolean isUrgent(Peer from, Lane lane) {
-        return (from instanceof Peer.Node && lane != Lane.VOTES) || !catchup.isFarBehind();
+        return (from instanceof Peer.Node && lane != Lane.VOTES) || !catchup.isAside();
     }
 
     @Override
@@ -227,6 +237,18 @@ public final class Replica implements Part {
         @Override
         public boolean wouldAccept(Bytes act) {
             return membership.wouldAccept(act);
+        }
+    }
+
+    private final class AboveCatchup implements Catchup.Voting {
+        @Override
+        public boolean isStrained() {
+            return ordering.isStrained();
+        }
+
+        @Override
+        public void standAside(boolean aside) {
+            ordering.standAside(aside);
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Blocks;
@@ -18,8 +19,8 @@ import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
-/// Fills the gaps that a state transfer or damage has left in the block log, slowly, and only while the node is
-/// current. On the catch-up loop.
+/// Fills the gaps that a state transfer or damage has left in the block log, slowly, and only while the node has
+/// nothing more urgent to do. On the catch-up loop.
 final class Backfill {
     /// Small pages, so that storing one never holds up the live blocks for long.
     private static final int PAGE_HEIGHTS = 64;
@@ -33,6 +34,7 @@ final class Backfill {
     private final BlockStore store;
     private final RunVerifier verifier;
     private final LongSupplier lowestWanted;
+    private final BooleanSupplier mayRun;
     private final Shunned shunned;
     private @Nullable Request request;
     private boolean pausing;
@@ -43,12 +45,13 @@ final class Backfill {
     private final Set<Commit> signed = new LinkedHashSet<>();
 
     /// @param lowestWanted the height below which this node needs no blocks
-    Backfill(Context context, Loop loop, LongSupplier lowestWanted) {
+    Backfill(Context context, Loop loop, LongSupplier lowestWanted, BooleanSupplier mayRun) {
         this.context = context;
         this.loop = loop;
         this.store = context.follower().blocks();
         this.verifier = new RunVerifier(context);
         this.lowestWanted = lowestWanted;
+        this.mayRun = mayRun;
         this.shunned = new Shunned(loop, context.patienceNanos());
     }
 
@@ -142,7 +145,7 @@ final class Backfill {
     }
 
     private void ask() {
-        if (request != null || pausing) return;
+        if (request != null || pausing || !mayRun.getAsBoolean()) return;
         List<HeightRange> gaps = gaps();
         if (gaps.isEmpty()) return;
         RelayTree tree = context.tree();

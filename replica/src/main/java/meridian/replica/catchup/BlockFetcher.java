@@ -58,6 +58,7 @@ final class BlockFetcher {
     private int runsInFlight;
     private boolean graceScheduled;
     private boolean sourceHasMore;
+    private boolean isAside;
 
     BlockFetcher(Context context, Loop loop, Sources sources) {
         this.context = context;
@@ -102,10 +103,15 @@ final class BlockFetcher {
         yieldsToTransfer = yields;
     }
 
+    void standAside(boolean aside) {
+        isAside = aside;
+        pull();
+    }
+
     /// Takes a commit whose certificate has been verified.
     void aimAt(Commit certified) {
         target = target.raisedTo(certified);
-        if (!context.isMember() || graceScheduled) return;
+        if (!ordersBlocks() || graceScheduled) return;
         graceScheduled = true;
         quietNanos();
         loop.after(MEMBER_GRACE, () -> {
@@ -170,7 +176,7 @@ final class BlockFetcher {
         Peer.Node current = source;
         boolean mayBeLost = loop.nanoTime() - askedNanos > 2 * timeouts.patienceNanos();
         if (current != null && mayBeLost) asked.remove(current);
-        if (context.isMember() && !isWanted()) source = null;
+        if (ordersBlocks() && !isWanted()) source = null;
         pull();
     }
 
@@ -227,7 +233,7 @@ final class BlockFetcher {
     private boolean isWanted() {
         FollowerStatus status = context.status();
         if (!status.isFollowing() || yieldsToTransfer) return false;
-        if (!context.isMember()) return true;
+        if (!ordersBlocks()) return true;
         // A member signs only what its own ordering has decided, so at the tip that gets its turn again.
         boolean orderingLags = sourceHasMore || quietNanos() >= MEMBER_GRACE.toNanos();
         return target.height() > reachedHeight() && orderingLags;
@@ -236,7 +242,7 @@ final class BlockFetcher {
     private void choose() {
         if (isWatcher() && isFed() && target.isFarAheadOf(context.status())) return;
         long minHeight = target.isFarAheadOf(context.status()) ? (reachedHeight() + target.height() + 1) / 2 : 0;
-        if (context.isMember()) minHeight = Math.max(minHeight, reachedHeight() + 1);
+        if (ordersBlocks()) minHeight = Math.max(minHeight, reachedHeight() + 1);
         Peer.Node chosen = sources.best(candidates(), source, minHeight);
         // When many watchers lag, the few nodes that are well ahead have no room for them, so they draw on each other.
         if (chosen == null && isWatcher()) chosen = sources.best(candidates(), source, reachedHeight() + 1);
@@ -267,6 +273,10 @@ final class BlockFetcher {
         if (!target.isFarAheadOf(context.status())) return timeouts.patienceNanos();
         long watcherNanos = isWatcher() && isFed() ? LAGGING_WATCHER_PATIENCES * context.patienceNanos() : 0;
         return Math.max(2 * timeouts.patienceNanos(), watcherNanos);
+    }
+
+    private boolean ordersBlocks() {
+        return context.isMember() && !isAside;
     }
 
     private boolean isWatcher() {

@@ -8,6 +8,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.flow.Mailbox;
 import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.Message;
@@ -50,11 +51,21 @@ public final class Catchup implements Part {
     private static final int TICKS_PER_ROUND = 4;
     private static final Duration FRESH = Duration.ofSeconds(3);
 
+    /// What catching up needs of the node's ordering. Any thread may call it.
+    public interface Voting {
+        /// Whether its work waits long in this node's own queues.
+        boolean isStrained();
+
+        /// While this holds it hears no live traffic, so it must neither lead nor judge the leader.
+        void standAside(boolean aside);
+    }
+
     private final Context context;
     private final Follower follower;
     private final Loop loop;
     private final Sources sources;
     private final BlockFetcher fetcher;
+    private final Participation participation;
     private final Keeper keeper;
     private final Backfill backfill;
     private final StateTransfer transfer;
@@ -65,13 +76,12 @@ public final class Catchup implements Part {
     private final Mailbox<Peer.Node> toSnapshots;
     private final Map<Peer.Node, TokenBucket> offersByPeer = new HashMap<>();
     private int ticks;
-    private volatile int farTicks;
     private volatile boolean confirmedByMembers;
 
     /// Registers with the pipeline, which must not have started.
     ///
     /// @param identity signs this node's pledges, if it is an archive
-    public Catchup(Platform platform, Follower follower, Signer identity) {
+    public Catchup(Platform platform, Follower follower, Signer identity, Voting voting) {
         this.follower = follower;
         context = new Context(platform, follower);
         loop = platform.loop("catchup");
@@ -80,8 +90,9 @@ public final class Catchup implements Part {
         toSnapshots = new Mailbox<>(follower.snapshots().loop(), this::shareOf, MAX_WAIT);
         sources = new Sources(context, loop);
         fetcher = new BlockFetcher(context, loop, sources);
+        participation = new Participation(context, loop, fetcher, voting);
         keeper = new Keeper(context, identity);
-        backfill = new Backfill(context, loop, keeper::lowestWanted);
+        backfill = new Backfill(context, loop, keeper::lowestWanted, () -> isCurrent() && participation.hasSlack());
         transfer = new StateTransfer(context, fetcher);
         blockServer = new BlockServer(context);
         snapshotServer = new SnapshotServer(context);
@@ -97,7 +108,9 @@ public final class Catchup implements Part {
 
     @Override
     public void receive(Peer sender, Message message) {
-        if (!(sender instanceof Peer.Node from) || !(message instanceof FollowMessage follow)) return;
+        if (!(sender instanceof Peer.Node from)) return;
+        if (message instanceof Heartbeat heartbeat) participation.claimed(from, heartbeat.certifiedHeight());
+        if (!(message instanceof FollowMessage follow)) return;
         long bytes = MESSAGE_BYTES + follow.contentBytes();
         switch (follow) {
             case FollowMessage.Probe probe -> toCatchup.post(from, bytes, () -> offer(from, probe.epoch()));
@@ -141,10 +154,9 @@ public final class Catchup implements Part {
                 && (isRecent(status) || confirmedByMembers);
     }
 
-    /// Whether it is so far behind that what banks send now will reach it only in certified blocks. The first block
-    /// after an outage is far ahead in time too, so one moment of that does not count.
-    public boolean isFarBehind() {
-        return farTicks > 1 && fetcher.target().isFarAheadOf(follower.status());
+    /// Whether it follows certified blocks only, and has no use for live traffic: see [Stance].
+    public boolean isAside() {
+        return participation.isAside();
     }
 
     public CatchupStatus status() {
@@ -171,12 +183,12 @@ public final class Catchup implements Part {
 
     private void tick() {
         boolean newRound = ticks++ % TICKS_PER_ROUND == 0;
-        farTicks = fetcher.target().isFarAheadOf(follower.status()) ? Math.min(farTicks + 1, 2) : 0;
+        participation.look();
         countConfirmations();
         probe(newRound);
         fetcher.tick();
         follower.snapshots().loop().post(transfer::tick);
-        if (isCurrent()) backfill.tick();
+        backfill.tick();
         if (newRound && follower.status().isFollowing()) keeper.tick();
     }
 

@@ -38,6 +38,7 @@ public final class BlockTree {
     private Executed root;
     private long certifiedHeight;
     private long certifiedMillis;
+    private boolean isAside;
 
     /// The root is certified.
     public BlockTree(BatchPool pool, Executed root, long farBehindMillis) {
@@ -56,10 +57,21 @@ public final class BlockTree {
         return certifiedHeight;
     }
 
+    /// Whether this node hears no live traffic, and gets its blocks only once they are certified.
+    public boolean isAside() {
+        return isAside;
+    }
+
+    public void standAside(boolean aside) {
+        isAside = aside;
+    }
+
     /// Under overload blocks are few and large, so ledger time counts too.
     public boolean isFarBehind() {
         long blocks = certifiedHeight - root.height();
-        return blocks > MAX_DEPTH / 2 || (blocks > FEW_BLOCKS && certifiedMillis - root.timeMillis() > farBehindMillis);
+        return isAside
+                || blocks > MAX_DEPTH / 2
+                || (blocks > FEW_BLOCKS && certifiedMillis - root.timeMillis() > farBehindMillis);
     }
 
     public @Nullable Link get(Hash hash) {

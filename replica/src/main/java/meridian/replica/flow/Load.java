@@ -49,6 +49,11 @@ public final class Load {
         return 2 * latenessNanos(nowNanos) + executionNanos + coldNanos(nowNanos);
     }
 
+    /// Whether real work makes this node lose so much time that it would pass for a silent leader.
+    public boolean isStrained(long nowNanos) {
+        return lagNanos(nowNanos) - coldNanos(nowNanos) > timing.nanos(Span.SILENCE);
+    }
+
     /// The part of the lag that is owed to this node's recent start.
     public long coldNanos(long nowNanos) {
         double warmth =

@@ -49,6 +49,10 @@ public final class Follower implements Part {
     private final SnapshotStore snapshots;
     private final Pipeline pipeline;
     private final Recovery recovery;
+    private volatile boolean defersSnapshots;
+
+    /// The height of a snapshot that waits to be loaded. The blocks that wait ahead of it are passed over.
+    private volatile long jumpHeight;
 
     /// Makes a pipeline that is not started yet.
     ///
@@ -116,7 +120,7 @@ public final class Follower implements Part {
     /// Executes and stores whichever of these blocks come next, then runs `done` on the storage loop.
     public void apply(ProvenRun run, Runnable done) {
         execute(() -> {
-            pipeline.apply(run);
+            if (run.blocks().getLast().height() > jumpHeight) pipeline.apply(run);
             blocks.loop().post(done);
         });
     }
@@ -124,7 +128,9 @@ public final class Follower implements Part {
     /// Replaces the state with the newest snapshot, which has this height, unless execution has reached it
     /// meanwhile.
     public void jumpTo(long snapshotHeight) {
+        jumpHeight = snapshotHeight;
         execute(() -> {
+            jumpHeight = 0;
             if (!recovery.isReplayingBelow(snapshotHeight) && !pipeline.unloadFor(snapshotHeight)) return;
             recovery.cancel();
             recovery.begin();
@@ -135,6 +141,11 @@ public final class Follower implements Part {
     /// time. It is called on one of the node's loops.
     public void freeze(long minHeight, Duration timeout, Consumer<@Nullable Snapshot> taker) {
         execute(() -> pipeline.reads().add(new FreezeRead(minHeight, taker), timeout));
+    }
+
+    /// While this holds, snapshots are as rare as for a node that catches up.
+    public void deferSnapshots(boolean defers) {
+        defersSnapshots = defers;
     }
 
     /// Raises the alarm and stops the pipeline for good.
@@ -216,6 +227,10 @@ public final class Follower implements Part {
 
     Loop loop() {
         return loop;
+    }
+
+    boolean defersSnapshots() {
+        return defersSnapshots;
     }
 
     StateReads reads() {

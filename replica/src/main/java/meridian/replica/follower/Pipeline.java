@@ -218,7 +218,7 @@ final class Pipeline {
         uncertified.addLast(block);
         publish(state);
         listeners.forEach(listener -> listener.executed(block));
-        snapshotter.executed(state, catchingUp);
+        snapshotter.executed(state, catchingUp || follower.defersSnapshots());
         speculation.wake();
     }
 

@@ -141,6 +141,10 @@ final class EpochService {
         return proposer.firstBlockAfter(end);
     }
 
+    void standAside(boolean aside) {
+        tree.standAside(aside);
+    }
+
     boolean isFarBehind() {
         return tree.isFarBehind();
     }

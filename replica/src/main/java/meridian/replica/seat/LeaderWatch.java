@@ -294,6 +294,7 @@ final class LeaderWatch {
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
+        if (tree.isAside()) return Doubt.NONE;
         // This pause keeps the views from spinning.
         if (isInOutage() && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
         if (node.cheats().contains(seat.committee().member(leader).votingKey())) return Doubt.CHEATING;

@@ -68,7 +68,9 @@ public final class Ordering implements Part {
     private @Nullable FirstBlock firstBlock;
     private boolean halted;
     private boolean diverged;
+    private boolean isAside;
     private @Nullable EpochService service;
+    private volatile boolean isStrained;
     private volatile OrderingReport report = OrderingReport.STARTING;
     private volatile @Nullable SigningGuard keyHolder;
 
@@ -194,6 +196,19 @@ public final class Ordering implements Part {
         });
     }
 
+    /// While this holds the node hears no live traffic, and counts as far behind.
+    public void standAside(boolean aside) {
+        loop.post(() -> {
+            isAside = aside;
+            if (service != null) service.standAside(aside);
+        });
+    }
+
+    /// Whether a member's work waits long in its own queues.
+    public boolean isStrained() {
+        return isStrained;
+    }
+
     /// At most a tenth of a second old.
     public OrderingReport report() {
         return report;
@@ -314,6 +329,7 @@ public final class Ordering implements Part {
         var ending = new EpochService.Ending(this::proposeAhead, this::certified);
         var next = new EpochService(seatIn(committee), guard, node, execution, feed, from, ending);
         service = next;
+        next.standAside(isAside);
         if (certificate != null) next.certified(certificate);
         next.start(fence.takeJournaledBlocks(), firstBlock);
         firstBlock = null;
@@ -322,6 +338,7 @@ public final class Ordering implements Part {
 
     private void upkeep() {
         node.arrivals().collect();
+        isStrained = service != null && node.load().isStrained(loop.nanoTime());
         boolean behind = service == null || service.isFarBehind();
         batches.dropArrivedBefore(loop.nanoTime() - node.timing().nanos(behind ? Span.FAR_BEHIND : Span.MEMORY));
         SigningGuard guard = fence.guard();

@@ -49,8 +49,9 @@ class BehindTest {
         assertTrue(member.replica().isUrgent(peer, Lane.BULK));
 
         starved.end();
+        var deadline = consortium.within(ofSeconds(5));
         awaitCurrent(consortium, ofSeconds(5), List.of(member));
-        assertTrue(member.replica().wants(gateway, Lane.DATA));
+        deadline.await("it to take batches again", () -> member.replica().wants(gateway, Lane.DATA));
         assertTrue(member.replica().isUrgent(peer, Lane.VOTES));
     }
 

@@ -1,0 +1,91 @@
+package meridian.replica.catchup;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.port.Loop;
+
+/// Shows the [Stance] how far the ledger has come, and tells the rest of the node what it decides. On the catch-up
+/// loop.
+final class Participation {
+    private static final System.Logger LOG = System.getLogger(Participation.class.getName());
+    private static final Duration LOOK_INTERVAL = Duration.ofNanos(Stance.TRAILING_NANOS / 3);
+
+    private final Context context;
+    private final Loop loop;
+    private final BlockFetcher fetcher;
+    private final Catchup.Voting voting;
+    private final Stance stance;
+
+    /// The certified height in each member's last heartbeat. A member's own certificates wait in its own queues.
+    private final Map<Peer.Node, Long> claims = new ConcurrentHashMap<>();
+
+    private final AtomicBoolean isLookPlanned = new AtomicBoolean();
+    private volatile boolean isAside;
+
+    Participation(Context context, Loop loop, BlockFetcher fetcher, Catchup.Voting voting) {
+        this.context = context;
+        this.loop = loop;
+        this.fetcher = fetcher;
+        this.voting = voting;
+        this.stance = new Stance(loop.nanoTime());
+    }
+
+    /// Any thread.
+    boolean isAside() {
+        return isAside;
+    }
+
+    boolean hasSlack() {
+        return stance.hasSlack(loop.nanoTime());
+    }
+
+    /// Any thread.
+    void claimed(Peer.Node peer, long certifiedHeight) {
+        if (!context.isInOffice(peer)) return;
+        claims.put(peer, certifiedHeight);
+        if (certifiedHeight - context.status().executedHeight() > Stance.FEW_BLOCKS && voting.isStrained()) lookSoon();
+    }
+
+    /// Call now and then. A member that may have to change its stance looks more often by itself.
+    void look() {
+        Target target = fetcher.target();
+        var status = context.status();
+        long certifiedHeight = Math.max(Math.max(target.height(), claimedHeight()), status.certifiedHeight());
+        stance.look(
+                status.executedHeight(),
+                certifiedHeight,
+                target.isFarAheadOf(status),
+                voting.isStrained(),
+                loop.nanoTime());
+        context.follower().deferSnapshots(!hasSlack());
+        if (stance.isAside() != isAside) announce(stance.isAside());
+        if (isAside && context.isMember()) lookSoon();
+    }
+
+    private void lookSoon() {
+        if (!isLookPlanned.compareAndSet(false, true)) return;
+        loop.after(LOOK_INTERVAL, () -> {
+            isLookPlanned.set(false);
+            look();
+        });
+    }
+
+    private void announce(boolean aside) {
+        if (context.isMember()) LOG.log(INFO, aside ? "stands aside to catch up" : "takes part in ordering again");
+        isAside = aside;
+        voting.standAside(aside);
+        fetcher.standAside(aside);
+    }
+
+    /// What f+1 members claim, of whom one is honest.
+    private long claimedHeight() {
+        claims.keySet().removeIf(peer -> !context.isInOffice(peer));
+        long[] heights = claims.values().stream().mapToLong(h -> h).sorted().toArray();
+        return heights.length > context.faults() ? heights[heights.length - 1 - context.faults()] : 0;
+    }
+}

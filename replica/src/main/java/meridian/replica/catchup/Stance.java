@@ -1,0 +1,73 @@
+package meridian.replica.catchup;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/// Whether a node takes part in ordering, or stands aside and follows certified blocks as a standby does.
+///
+/// Live traffic costs several times what the blocks do, and a vote that comes after its certificate helps nobody. So a
+/// node that the ledger has left behind takes none until it is level. If it is soon left behind again, it then stays
+/// aside for longer, but never while the ledger stands still, since the quorum may lack it. Confined to one loop.
+final class Stance {
+    /// A node trails when it lacks a height that it knew to be certified this long ago. It is less than an idle
+    /// ledger's pause between blocks, so a ledger that has moved throughout this time is a busy one.
+    static final long TRAILING_NANOS = Duration.ofMillis(150).toNanos();
+
+    /// Under overload one block may take that long, and members of like speed trail each other by a few.
+    static final int FEW_BLOCKS = 6;
+
+    private static final long SHORTEST_REST_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long LONGEST_REST_NANOS = Duration.ofSeconds(4).toNanos();
+
+    private record Known(long height, long nanos) {}
+
+    /// The first is the newest that is old enough to be due.
+    private final Deque<Known> known = new ArrayDeque<>();
+
+    private boolean isAside;
+    private long changedNanos;
+    private long restNanos;
+
+    Stance(long nowNanos) {
+        changedNanos = nowNanos - LONGEST_REST_NANOS;
+    }
+
+    /// A node stands aside if it is seconds behind, or if it trails and is short of CPU. A member that only waits
+    /// for what a leader or a bank has kept from it goes on voting, or liars could make it look absent.
+    void look(long ownHeight, long certifiedHeight, boolean isFar, boolean isStrained, long nowNanos) {
+        long dueHeight = dueHeight(certifiedHeight, nowNanos);
+        if (!isAside) {
+            boolean cannotKeepUp = isFar || (isStrained && certifiedHeight - ownHeight > FEW_BLOCKS);
+            if (ownHeight < dueHeight && cannotKeepUp) standAside(nowNanos);
+        } else if (ownHeight >= dueHeight && (dueHeight >= certifiedHeight || nowNanos - changedNanos >= restNanos)) {
+            isAside = false;
+            changedNanos = nowNanos;
+        }
+    }
+
+    boolean isAside() {
+        return isAside;
+    }
+
+    /// Whether it has CPU for work that can wait.
+    boolean hasSlack(long nowNanos) {
+        return !isAside && (restNanos == 0 || nowNanos - changedNanos >= LONGEST_REST_NANOS);
+    }
+
+    private void standAside(long nowNanos) {
+        boolean isRelapse = nowNanos - changedNanos < LONGEST_REST_NANOS;
+        restNanos = isRelapse ? Math.clamp(2 * restNanos, SHORTEST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+        isAside = true;
+        changedNanos = nowNanos;
+    }
+
+    private long dueHeight(long certifiedHeight, long nowNanos) {
+        known.addLast(new Known(certifiedHeight, nowNanos));
+        Known due = null;
+        while (nowNanos - known.getFirst().nanos() >= TRAILING_NANOS) due = known.removeFirst();
+        if (due == null) return 0;
+        known.addFirst(due);
+        return due.height();
+    }
+}
