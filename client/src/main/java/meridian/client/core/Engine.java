@@ -128,8 +128,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
             case ClientMessage.Unavailable(long id) -> queries.declined(from, id);
             case ClientMessage.Polled report -> floor.reported(from, report);
             case ClientMessage.Relay relay -> read(from, relay);
+            case ClientMessage.Lacking answer -> tenure.outbox().resendLacking(from, answer);
             case ClientMessage.Relayed receipt -> spare.receipt(from, receipt);
             case ClientMessage.Submit _,
+                    ClientMessage.Inquiry _,
                     ClientMessage.Subscribe _,
                     ClientMessage.Query _,
                     ClientMessage.Poll _,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import meridian.client.ClientSettings;
@@ -31,16 +32,16 @@ final class Outbox {
     /// A bank with less than this in flight is not the cause of an overload, and is not refused for one.
     private static final int BACKLOG_BYTES = 64 << 10;
 
-    /// A stall usually means that the members are busy, not that they lack the batches, and each copy costs every one
-    /// of them a signature check and a hash of every operation.
-    private static final int STALL_RESEND_BYTES = 128 << 10;
+    /// What a member gets at first of the batches that it lacks.
+    private static final int PAGE_BYTES = 128 << 10;
 
-    private static final int STALL_RESEND_BATCHES = 64;
+    private static final int PAGE_BATCHES = 64;
+    private static final int MOST_PAGES = Limits.WINDOW_BATCHES / PAGE_BATCHES;
+
     /// However little of a bank's is certified in an overload, it may have this part of its queue under way.
     private static final int LEAST_BACKLOG_DIVISOR = 100;
 
     private static final int LARGE_BATCH_BYTES = 16 << 10;
-    private static final int MAX_RESEND_SCALE = Limits.WINDOW_BATCHES / STALL_RESEND_BATCHES;
 
     private final Environment environment;
     private final ClientSettings settings;
@@ -52,6 +53,7 @@ final class Outbox {
     private final OpenIds ids;
     private final BatchPace pace;
     private final BacklogLimit limit;
+    private final Inquiries inquiries = new Inquiries();
     private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
     private final ArrayDeque<Parcel> inFlight = new ArrayDeque<>();
     private final Map<Hash, Parcel> inFlightByHash = new HashMap<>();
@@ -68,8 +70,6 @@ final class Outbox {
     private long resentNanos;
     private long lastTookNanos;
     private long resendGapNanos;
-    private long resentThrough;
-    private int resendScale = 1;
 
     Outbox(Environment environment, Inbox inbox, Nodes nodes, Signer signer) {
         this.environment = environment;
@@ -192,7 +192,6 @@ final class Outbox {
         pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
         // The time before a resend may have been a loss, which says nothing of the ledger's speed.
         lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);
-        if (sequenceOf(parcel) > resentThrough) resendScale = 1;
         progressed();
     }
 
@@ -201,8 +200,8 @@ final class Outbox {
         ids.forgetThrough(parcel);
     }
 
-    /// Sends the oldest batches again if nothing has landed for a while, and says whether it did. A backlog that moves,
-    /// however slowly, is never resent.
+    /// Sends the oldest batch again if nothing has landed for a while, and says whether it did. A stall usually means
+    /// that the members are busy, and copies would slow them further. So each is asked which of the rest it lacks.
     boolean resendIfStalled() {
         if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
         progressNanos = loop.nanoTime();
@@ -211,18 +210,42 @@ final class Outbox {
         long longerNanos = resendGapNanos
                 + resendGapNanos / (inFlight.element().batch().header().isOpening() ? 16 : 1);
         resendGapNanos = Math.max(resendGapNanos, Math.min(longerNanos, LONGEST_RESEND_GAP_NANOS));
-        // Landing just what was resent, and nothing after it, shows that more was lost.
-        if (sequenceOf(inFlight.element()) == resentThrough + 1)
-            resendScale = Math.min(2 * resendScale, MAX_RESEND_SCALE);
-        resentThrough = resend(nodes.members(), resendScale * STALL_RESEND_BYTES, resendScale * STALL_RESEND_BATCHES);
+        environment
+                .network()
+                .broadcast(
+                        nodes.members(),
+                        new ClientMessage.Submit(inFlight.element().batch()));
+        inquiries.stalled();
+        if (inFlight.size() > 1) inquire(nodes.members(), sequenceOf(inFlight.getLast()));
         return true;
+    }
+
+    void resendLacking(Peer.Node member, ClientMessage.Lacking answer) {
+        int pages = nodes.members().contains(member) ? Math.min(inquiries.pagesFor(member, answer), MOST_PAGES) : 0;
+        long sentThrough = 0;
+        int bytes = 0;
+        int batches = 0;
+        for (Parcel parcel : inFlight) {
+            if (bytes >= pages * PAGE_BYTES || batches == pages * PAGE_BATCHES) break;
+            if (sequenceOf(parcel) < answer.first() || sequenceOf(parcel) > answer.last()) continue;
+            environment.network().send(member, new ClientMessage.Submit(parcel.batch()));
+            sentThrough = sequenceOf(parcel);
+            bytes += parcel.batch().sizeBytes();
+            batches++;
+        }
+        if (batches == 0) return;
+        inquiries.served(member, sentThrough, pages);
+        if (sentThrough < answer.last()) inquire(List.of(member), answer.last());
     }
 
     /// For members that may have none of them. Their return may end an outage, so the pauses start short again.
     void resendTo(Collection<Peer.Node> members) {
         if (!members.isEmpty())
             resendGapNanos = Math.min(resendGapNanos, settings.resendAfter().toNanos());
-        resend(members, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        for (Parcel parcel : inFlight) {
+            if (parcel.result() == null)
+                environment.network().broadcast(members, new ClientMessage.Submit(parcel.batch()));
+        }
     }
 
     /// Ends this life's signing, and returns its batches that may still apply until the next opening does.
@@ -233,19 +256,10 @@ final class Outbox {
         return inFlightByHash;
     }
 
-    /// Returns the sequence of the last batch sent.
-    private long resend(Collection<Peer.Node> members, int enoughBytes, int enoughBatches) {
-        int bytes = 0;
-        int batches = 0;
-        long last = resentThrough;
-        for (Parcel parcel : inFlight) {
-            if (parcel.result() != null) continue;
-            environment.network().broadcast(members, new ClientMessage.Submit(parcel.batch()));
-            bytes += parcel.batch().sizeBytes();
-            last = sequenceOf(parcel);
-            if (bytes >= enoughBytes || ++batches == enoughBatches) break;
-        }
-        return last;
+    private void inquire(Collection<Peer.Node> members, long lastSequence) {
+        Parcel oldest = inFlight.element();
+        var after = new ChainHead(sequenceOf(oldest), oldest.batch().hash(), signedHead.opening());
+        environment.network().broadcast(members, new ClientMessage.Inquiry(inquiries.current(), after, lastSequence));
     }
 
     private static long sequenceOf(Parcel parcel) {

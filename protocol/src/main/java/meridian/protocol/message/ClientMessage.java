@@ -2,6 +2,7 @@ package meridian.protocol.message;
 
 import java.util.List;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
@@ -33,7 +34,9 @@ public sealed interface ClientMessage extends Message {
             .with(10, Polled.class, in -> new Polled(in.u64(), in.u64(), in.u64()))
             .with(11, Relay.class, in -> new Relay(in.u64(), new Bytes(in.bytes(Relay.MAX_BYTES))))
             .with(12, Relayed.class, in -> new Relayed(in.u64(), in.bool()))
-            .with(13, Present.class, in -> new Present(Certificate.readOutcome(in)));
+            .with(13, Present.class, in -> new Present(Certificate.readOutcome(in)))
+            .with(14, Inquiry.class, in -> new Inquiry(in.u64(), ChainHead.read(in), in.u64()))
+            .with(15, Lacking.class, in -> new Lacking(in.u64(), in.u64(), in.u64()));
 
     /// A gateway's batch, sent to every member.
     record Submit(Batch batch) implements ClientMessage {
@@ -45,6 +48,33 @@ public sealed interface ClientMessage extends Message {
         @Override
         public void write(Writer out) {
             out.put(batch);
+        }
+    }
+
+    /// A stalled gateway has sent its bank's chain from `after` up to the sequence `last`. This travels behind those
+    /// batches, so the member can tell a lost one from one that waited in a queue.
+    record Inquiry(long number, ChainHead after, long last) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.DATA;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number).put(after).u64(last);
+        }
+    }
+
+    /// The answer to an [Inquiry], from a member whose copy of the chain breaks off before the sequence `first`.
+    record Lacking(long number, long first, long last) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.VOTES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number).u64(first).u64(last);
         }
     }
 

@@ -43,6 +43,11 @@ public final class Arrivals {
         if (mailbox.add(batch.bank(), batch.sizeBytes(), () -> admit.accept(pooled))) wakeIfAwaited();
     }
 
+    /// Runs the task on the ordering loop, after this bank's batches so far. Safe on any thread.
+    public void afterBatchesOf(int bank, Runnable task) {
+        mailbox.add(bank, 0, task);
+    }
+
     /// A batch had to queue for its check. Safe on any thread.
     public void delayed(long arrivedNanos, long nowNanos) {
         if (nowNanos - arrivedNanos > lagNanos(nowNanos)) delay.set(new Delay(nowNanos - arrivedNanos, nowNanos));

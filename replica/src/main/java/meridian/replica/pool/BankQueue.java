@@ -92,6 +92,13 @@ final class BankQueue {
         return reached.sequence();
     }
 
+    /// The same, from a head that the bank names, unless the ordered chain has got that far.
+    long reachFrom(ChainHead from) {
+        ChainHead head = ordered.sequence() >= from.sequence() ? ordered : from;
+        for (Pooled next; (next = after(head)) != null; ) head = Objects.requireNonNull(head.after(next.batch()));
+        return head.sequence();
+    }
+
     private void extendReach() {
         for (Pooled next; (next = after(reached)) != null; )
             reached = Objects.requireNonNull(reached.after(next.batch()));

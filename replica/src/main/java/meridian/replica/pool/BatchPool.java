@@ -71,6 +71,11 @@ public final class BatchPool {
         return IntStream.range(0, banks).mapToObj(bank -> queue(bank).reach()).toList();
     }
 
+    /// The sequence up to which one bank's chain goes on here from this head.
+    public long reachFrom(int bank, ChainHead head) {
+        return queue(bank).reachFrom(head);
+    }
+
     /// Drops the batches whose positions are taken.
     public void ordered(Heads heads) {
         for (int bank = 0; bank < heads.byBank().size(); bank++) queue(bank).ordered(heads.of(bank));

@@ -30,6 +30,7 @@ final class BatchChecks {
     private static final int REMEMBERED_BATCHES = Limits.WINDOW_BATCHES;
 
     private static final int WASTED_CHECKS_PER_SECOND = 2000;
+    private static final int CHECKS_PER_LOOK = 8;
     private static final Duration CREDIT =
             Duration.ofSeconds(2L * Limits.WINDOW_BATCHES).dividedBy(WASTED_CHECKS_PER_SECOND);
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
@@ -94,7 +95,7 @@ final class BatchChecks {
     void check(Pooled pooled) {
         Batch batch = pooled.batch();
         long nowNanos = pooled.arrivedNanos();
-        Stream stream = streams.computeIfAbsent(batch.bank(), _ -> new Stream(nowNanos - STREAM_GAP_NANOS));
+        Stream stream = streamOf(batch.bank(), nowNanos);
         if (stream.isMuted(nowNanos) || !stream.credit.tryTake(1, nowNanos)) return;
         if (nowNanos - stream.arrivedNanos.getAndSet(nowNanos) >= STREAM_GAP_NANOS) {
             if (passes(batch, stream, nowNanos)) arrivals.add(pooled);
@@ -110,6 +111,18 @@ final class BatchChecks {
         Runnable refund = () -> stream.credit.giveBack(1);
         if (unchecked.add(batch.bank(), batch.sizeBytes(), check, refund)) loop.post(unchecked::runNext);
         else refund.run();
+    }
+
+    /// Runs a task on the ordering loop once the batches that this bank has sent so far are pooled. The task may look
+    /// at each of them, which is charged as a few wasted checks.
+    void afterBatchesOf(int bank, Runnable task) {
+        long nowNanos = platform.loop("checks-0").nanoTime();
+        if (streamOf(bank, nowNanos).credit.tryTake(CHECKS_PER_LOOK, nowNanos))
+            unchecked.post(bank, 0, () -> arrivals.afterBatchesOf(bank, task));
+    }
+
+    private Stream streamOf(int bank, long nowNanos) {
+        return streams.computeIfAbsent(bank, _ -> new Stream(nowNanos - STREAM_GAP_NANOS));
     }
 
     /// The pool has taken a batch that came through [#check], so its check was not wasted.

@@ -3,11 +3,14 @@ package meridian.replica.seat;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.flow.Mailbox;
+import meridian.protocol.message.ClientMessage.Inquiry;
+import meridian.protocol.message.ClientMessage.Lacking;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
@@ -64,6 +67,17 @@ final class Intake {
                 || batch.bank() != from.bank()
                 || !known.mayPay(batch.bank(), batch.header().key())) return;
         if (!pool.isFull(batch.bank())) checks.check(new Pooled(batch, arrivedNanos));
+    }
+
+    /// Gives `reply` the first of the batches in question that the pool lacks, if there is one.
+    void inquire(Peer.Gateway from, Inquiry inquiry, Consumer<Lacking> reply) {
+        Roster known = roster;
+        if (known == null || !known.hasBank(from.bank())) return;
+        checks.afterBatchesOf(from.bank(), () -> {
+            long reach = pool.reachFrom(from.bank(), inquiry.after());
+            if (reach < inquiry.last() && !pool.isFull(from.bank()))
+                reply.accept(new Lacking(inquiry.number(), reach + 1, inquiry.last()));
+        });
     }
 
     void receive(Peer.Node from, ConsensusMessage message) {

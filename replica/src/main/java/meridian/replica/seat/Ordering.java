@@ -107,6 +107,9 @@ public final class Ordering implements Part {
         switch (message) {
             case ClientMessage.Submit(var batch)
             when from instanceof Peer.Gateway gateway -> intake.submit(gateway, batch);
+            case ClientMessage.Inquiry inquiry
+            when from instanceof Peer.Gateway gateway ->
+                intake.inquire(gateway, inquiry, answer -> platform.network().send(gateway, answer));
             case ClientMessage other when from instanceof Peer.Gateway gateway -> feed.receive(gateway, other);
             case ConsensusMessage consensus when from instanceof Peer.Node peer -> intake.receive(peer, consensus);
             default -> {}
