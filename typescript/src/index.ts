@@ -4,6 +4,7 @@ export {
   type GatewayOptions,
   type Hold,
   type ProvenReceipt,
+  type Told,
   type Uncertified,
 } from "./gateway/client.js";
 export type { Transfer } from "./gateway/transfer.js";

@@ -53,6 +53,18 @@ const outcomeSchema = z.union([
   z.object({ status: z.enum(["applied", "declined", "cancelled"]), receipt: z.unknown() }),
 ]);
 
+const toldSchema = z.object({
+  status: z.enum(["applied", "declined", "cancelled"]),
+  reason: z.string().nullish(),
+  height: z.bigint(),
+  index: z.bigint(),
+  replayed: z.boolean(),
+  certificate: z.enum(["voted", "locked", "commit"]),
+});
+
+/** A certified outcome on the gateway's word. `voted` and `locked` are early certificates. */
+export type Told = z.output<typeof toldSchema>;
+
 const failureSchema = z.object({ error: z.string(), message: z.string() });
 
 /** The gateway's refusal of a call. After a write, send the same ids again. */
@@ -82,12 +94,14 @@ const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_
 /** Time for the gateway to fetch receipts and answer, after its own timeout. */
 const GRACE_MS = 10_000;
 
-/** One bank's gateway, whose every final answer is checked against the genesis. A false one throws `Unproven`. */
+/** One bank's gateway, whose every receipt and balance is checked against the genesis. A false one throws `Unproven`. */
 export class Gateway {
   readonly #options: GatewayOptions;
   readonly #addresses: Addresses;
   readonly #floor: Floor;
   readonly #attempts = new Attempts();
+  /** Unproven, and so no floor for other banks. */
+  #toldHeight = 0n;
 
   constructor(options: GatewayOptions) {
     this.#options = options;
@@ -98,10 +112,11 @@ export class Gateway {
 
   /** The highest certified height that this program's clients of the ledger have seen, at any bank. */
   get height(): bigint {
+    if (this.#toldHeight > this.#floor.height) return this.#toldHeight;
     return this.#floor.height;
   }
 
-  /** Sends transfers, which apply in order, and returns an outcome for each. */
+  /** Sends transfers, which apply in order, and returns an outcome for each, proven by the COMMIT certificate. */
   async pay(transfers: readonly Transfer[]): Promise<(ProvenReceipt | Uncertified)[]> {
     const ids = transfers.map(({ id }) => `${id}`);
     const answer = await this.#call("POST", "transfers", { receipts: "true" }, transfers, ids);
@@ -112,6 +127,20 @@ export class Gateway {
       check(!("file" in outcome) || settles(outcome, transfer), `the receipt of ${transfer.id} has other terms`);
       if (!("file" in outcome) && outcome.status !== "pending") this.#attempts.refused(`${transfer.id}`);
       outcomes.push(outcome);
+    }
+    return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
+  }
+
+  /** The same without receipts, so that it need not wait for the COMMIT certificate. It takes the gateway's word. */
+  async send(transfers: readonly Transfer[], wait: "first" | "commit" = "first"): Promise<(Told | Uncertified)[]> {
+    const ids = transfers.map(({ id }) => `${id}`);
+    const answer = await this.#call("POST", "transfers", { await: wait }, transfers, ids);
+    const outcomes = shaped(z.array(z.union([uncertifiedSchema, toldSchema])).length(ids.length), answer);
+    for (const [position, outcome] of outcomes.entries()) {
+      if ("certificate" in outcome) {
+        this.#attempts.certified(`${ids[position]}`);
+        if (outcome.height > this.#toldHeight) this.#toldHeight = outcome.height;
+      } else if (outcome.status !== "pending") this.#attempts.refused(`${ids[position]}`);
     }
     return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
   }
@@ -166,7 +195,7 @@ export class Gateway {
     return outcome.receipt === null ? this.receipt(id) : this.#proven(id, outcome.receipt);
   }
 
-  #ofAllAttempts(id: string, outcome: ProvenReceipt | Uncertified): ProvenReceipt | Uncertified {
+  #ofAllAttempts<T extends ProvenReceipt | Told>(id: string, outcome: T | Uncertified): T | Uncertified {
     if (outcome.status !== "refused" || !this.#attempts.mayApply(id)) return outcome;
     return { status: "pending", reason: outcome.reason };
   }

@@ -40,6 +40,12 @@ test("a running cluster's receipts, balances and evidence verify", { timeout: 30
   const balance = await gateway.balance(`${bank}-1`);
   assert.equal("balance" in balance && balance.balance, "98750.00");
 
+  const quick = transfer("1.00");
+  const [told] = await gateway.send([quick]);
+  const [committed] = await gateway.send([quick], "commit");
+  assert.deepEqual(committed, { ...told, replayed: true, certificate: "commit" });
+  assert.equal((await gateway.receipt(quick.id)).status, "applied");
+
   const [hold, terms] = [randomUUID(), [`${bank}-3`, `${bank}-4`, "5.00"]];
   const until = new Date(Date.now() + 3_600_000).toISOString();
   meridian("hold", "place", ...terms, "--until", until, "--reference", "c0de", "--id", hold);

@@ -60,6 +60,15 @@ test("a transfer is refused only if every attempt was", async (t) => {
   assert.deepEqual(statuses, ["refused", "refused", "pending", "pending", "applied"]);
 });
 
+test("an early answer names its certificate, and is the floor of this bank's reads alone", async (t) => {
+  const told = `[{"status": "applied", "height": 30, "index": 0, "replayed": false, "certificate": "voted"}]`;
+  const gateway = gatewaySaying(t, [told, `{"proof": ${vector("valid/balance-held.json")}}`]);
+  const [outcome] = await gateway.send([transfer]);
+  assert.equal(outcome && "certificate" in outcome && outcome.certificate, "voted");
+  await assert.rejects(gateway.balance("B001-1"), /below 30/);
+  assert.equal(floorOf(genesis).height, 0n);
+});
+
 test("a call goes on to the next gateway, whose refusal does not speak for the lost attempt", async (t) => {
   const asked: string[] = [];
   t.mock.method(globalThis, "fetch", async (url: string) => {

@@ -26,6 +26,7 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.Spellings;
 import meridian.cli.payment.AnswerTable;
+import meridian.cli.payment.AwaitOption;
 import meridian.cli.payment.BankGateway;
 import meridian.cli.payment.OutputFiles;
 import meridian.cli.payment.Series;
@@ -51,6 +52,9 @@ final class Sending {
 
     @Mixin
     ClusterOption dir = new ClusterOption();
+
+    @Mixin
+    AwaitOption certificate = new AwaitOption();
 
     @Option(
             names = "--id",
@@ -173,7 +177,7 @@ final class Sending {
     }
 
     private void print(Answered answered, Tally tally) {
-        if (out == null) out = new AnswerTable("id", "kind", "subject");
+        if (out == null) out = new AnswerTable(certificate, "id", "kind", "subject");
         for (int i = 0; i < answered.answers.size(); i++) {
             Request request = answered.requests.get(i);
             Answer answer = answered.answers.get(i);
@@ -186,7 +190,7 @@ final class Sending {
 
     private Answered exchange(Cluster cluster, ClusterHttp http, Parcel parcel) {
         if (leftOpen != null) return new Answered(parcel.requests, List.of());
-        var gateway = new BankGateway(cluster, http, parcel.requests.getFirst().bank);
+        var gateway = new BankGateway(cluster, http, parcel.requests.getFirst().bank, certificate.await());
         var body = BankGateway.Body.ofOperations(
                 parcel.requests.stream().map(Request::json).toList());
         List<Answer> answers;

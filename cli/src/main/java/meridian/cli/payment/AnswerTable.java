@@ -12,20 +12,30 @@ public final class AnswerTable {
 
     private final CsvOutput out;
 
-    public AnswerTable(String... subject) {
-        out = new CsvOutput(Terminal.out(), followedBy(subject, "status", "reason", "height", "index"));
+    private final boolean namesCertificates;
+
+    public AnswerTable(AwaitOption certificate, String... subject) {
+        namesCertificates = certificate.namesCertificates();
+        String[] header = followedBy(subject, "status", "reason", "height", "index");
+        out = new CsvOutput(Terminal.out(), namesCertificates ? followedBy(header, "certificate") : header);
     }
 
     public void row(Answer answer, Object... subject) {
         boolean hasPlace = answer.status().isCertified();
         Long height = hasPlace ? answer.height() : null;
         Integer index = hasPlace ? answer.index() : null;
-        out.row(followedBy(subject, answer.status().label(), answer.reason(), height, index));
+        print(
+                followedBy(subject, answer.status().label(), answer.reason(), height, index),
+                hasPlace ? answer.basis().label() : "");
     }
 
     /// For one that would be sent.
     void rehearsed(Object... subject) {
-        out.row(followedBy(subject, VALID, "", "", ""));
+        print(followedBy(subject, VALID, "", "", ""), "");
+    }
+
+    private void print(@Nullable Object[] cells, String certificate) {
+        out.row(namesCertificates ? followedBy(cells, certificate) : cells);
     }
 
     @SafeVarargs

@@ -14,6 +14,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;
@@ -40,8 +41,15 @@ public final class BankGateway {
     private final Cluster cluster;
     private final ClusterHttp http;
     private final Addresses addresses;
+    private final Await await;
 
+    /// Its writes wait for the COMMIT certificate.
     public BankGateway(Cluster cluster, ClusterHttp http, String bank) {
+        this(cluster, http, bank, Await.COMMIT);
+    }
+
+    public BankGateway(Cluster cluster, ClusterHttp http, String bank, Await await) {
+        this.await = await;
         this.cluster = cluster;
         this.http = http;
         List<Entry> gateways = cluster.gatewaysOf(bank);
@@ -83,7 +91,7 @@ public final class BankGateway {
     /// The same, for a caller that needs more of the outcomes' JSON than the answers.
     List<Answer> send(Body body, @Nullable Turn turn, Duration wait, Consumer<byte[]> outcomes)
             throws InterruptedException {
-        String query = "?timeout_ms=" + wait.toMillis();
+        String query = "?timeout_ms=" + wait.toMillis() + "&await=" + await.label();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
         String path = body.path + query;
         Addresses.Result<Outcomes> result =

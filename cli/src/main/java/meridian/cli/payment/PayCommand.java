@@ -34,6 +34,9 @@ public final class PayCommand implements Subcommand {
     @Mixin
     ClusterOption dir = new ClusterOption();
 
+    @Mixin
+    AwaitOption certificate = new AwaitOption();
+
     @Parameters(index = "0", paramLabel = "FROM", description = "The account to debit, such as B01-1.")
     String from = "";
 
@@ -78,7 +81,7 @@ public final class PayCommand implements Subcommand {
                 false);
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         try (var http = new ClusterHttp(cluster)) {
-            var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()));
+            var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()), certificate.await());
             Answer answer = send(gateway, order);
             if (answer.status().isCertified()) Terminal.out().println(describe(order, answer, spellings.currency()));
             if (answer.status().isCertified() && receiptFile != null) saveReceipt(gateway, order, answer, receiptFile);
@@ -109,8 +112,8 @@ public final class PayCommand implements Subcommand {
         }
     }
 
-    private static String describe(Order order, Answer answer, String currency) {
-        return "%s: %s %s from %s to %s, id %s, height %d, index %d%s"
+    private String describe(Order order, Answer answer, String currency) {
+        return "%s: %s %s from %s to %s, id %s, height %d, index %d%s%s"
                 .formatted(
                         answer.describe(),
                         order.amount(),
@@ -120,6 +123,9 @@ public final class PayCommand implements Subcommand {
                         order.id(),
                         answer.height(),
                         answer.index(),
+                        certificate.namesCertificates()
+                                ? ", certificate " + answer.basis().label()
+                                : "",
                         answer.replayed() ? ", replayed" : "");
     }
 

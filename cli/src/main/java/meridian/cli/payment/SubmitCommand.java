@@ -36,6 +36,9 @@ public final class SubmitCommand implements Subcommand {
     @Mixin
     ClusterOption dir = new ClusterOption();
 
+    @Mixin
+    AwaitOption certificate = new AwaitOption();
+
     @Parameters(
             paramLabel = "FILE",
             description =
@@ -81,7 +84,7 @@ public final class SubmitCommand implements Subcommand {
             OutputFiles.requireWritable(reportFile);
             xml.keepSalts();
         }
-        var table = new TransferTable(transfers, dryRun);
+        var table = new TransferTable(transfers, dryRun, certificate);
         var reported = new ArrayList<Answer>();
         var submission = new Submission(transfers, Duration.ofSeconds(timeoutSeconds), (answer, row) -> {
             table.print(answer, row);
@@ -122,9 +125,9 @@ public final class SubmitCommand implements Subcommand {
                 + messages.getFirst().id() + others;
     }
 
-    private static void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
+    private void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            submission.run(bank -> new BankGateway(cluster, http, bank));
+            submission.run(bank -> new BankGateway(cluster, http, bank, certificate.await()));
         }
     }
 }

@@ -10,14 +10,15 @@ import meridian.client.Status;
 
 /// Prints the rows of `submit`, and counts their answers.
 final class TransferTable {
-    private final AnswerTable table = new AnswerTable("id", "from", "to", "amount");
+    private final AnswerTable table;
     private final Map<String, Integer> counts = new TreeMap<>();
     private final PaymentFile transfers;
     private final boolean isDryRun;
     private boolean isAllCertified = true;
     private boolean isAnyOpen;
 
-    TransferTable(PaymentFile transfers, boolean isDryRun) {
+    TransferTable(PaymentFile transfers, boolean isDryRun, AwaitOption certificate) {
+        table = new AnswerTable(certificate, "id", "from", "to", "amount");
         this.transfers = transfers;
         this.isDryRun = isDryRun;
     }

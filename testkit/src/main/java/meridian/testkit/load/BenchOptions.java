@@ -3,6 +3,7 @@ package meridian.testkit.load;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.cli.CommandFailure;
+import meridian.client.Await;
 import meridian.testkit.load.traffic.RateSchedule;
 import meridian.testkit.load.traffic.RateSchedule.Step;
 import meridian.testkit.load.traffic.Shape;
@@ -60,6 +61,9 @@ public final class BenchOptions {
 
     @Option(names = "--batch", paramLabel = "N", description = "At most N transfers a signed batch, or HTTP request.")
     int batch = MAX_BATCH;
+
+    @Option(names = "--await", paramLabel = "first|commit", description = "The certificate that transfers wait for.")
+    Await await = Await.DEFAULT;
 
     @Option(names = "--no-retry", description = "Count a refused transfer as refused, and do not send it again.")
     boolean noRetry;

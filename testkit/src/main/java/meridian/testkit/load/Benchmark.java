@@ -22,6 +22,7 @@ import meridian.testkit.load.check.Balances;
 import meridian.testkit.load.check.Checker;
 import meridian.testkit.load.check.Findings;
 import meridian.testkit.load.check.NodeExports;
+import meridian.testkit.load.drive.Confirmation;
 import meridian.testkit.load.drive.Doors;
 import meridian.testkit.load.drive.Driver;
 import meridian.testkit.load.drive.HttpDoors;
@@ -97,7 +98,7 @@ public final class Benchmark {
             scraper.begin(); // A process's first scrape is costly, and belongs in the warm-up.
             Transcript own = drive(doors, traffic, start, scraper::begin);
             breakdown = scraper.end();
-            transcript = convener.collect(own);
+            transcript = convener.collect(Confirmation.of(own, traffic, doors.byBank()));
             Terminal.note("checking every outcome and balance");
             long lastHeight = Math.max(transcript.highestHeight(), before.get().height());
             after = inBackground(() -> exports.balances(lastHeight));
@@ -137,16 +138,22 @@ public final class Benchmark {
     private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
         try (Doors doors = openDoors()) {
             Start start = guest.join(workload.terms());
-            guest.handIn(drive(doors, workload.traffic(start), start, () -> {}));
+            Traffic traffic = workload.traffic(start);
+            guest.handIn(Confirmation.of(drive(doors, traffic, start, () -> {}), traffic, doors.byBank()));
         }
     }
 
     private Doors openDoors() throws IOException, InterruptedException {
-        if (options.via == BenchOptions.Via.SDK) return SdkDoors.open(cluster, options.batch, options.absentBank);
+        if (options.via == BenchOptions.Via.SDK)
+            return SdkDoors.open(cluster, options.batch, options.await, options.absentBank);
         new Startup(cluster).bringUp(cluster.localGatewayProcesses());
         boolean hasSingles = options.batch == 1 || options.readRate > 0;
         return new HttpDoors(
-                cluster, banks(), spellings, hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS);
+                cluster,
+                banks(),
+                spellings,
+                hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS,
+                options.await);
     }
 
     private Transcript drive(Doors doors, Traffic traffic, Start start, Runnable afterWarmup)

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.client.Basis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.testkit.chaos.check.Verdict;
@@ -90,7 +91,7 @@ final class Sample {
     }
 
     static Span applied(int first, int count, long height) {
-        return new Span(first, count, Status.APPLIED, "", height, 0, false);
+        return new Span(first, count, Status.APPLIED, "", height, 0, false, Basis.COMMIT);
     }
 
     static Event.Tip tip(long height, String root) {

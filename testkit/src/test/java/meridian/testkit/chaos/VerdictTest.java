@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import meridian.client.Basis;
 import meridian.testkit.chaos.Sample.Row;
 import meridian.testkit.chaos.check.Verdict;
 import meridian.testkit.chaos.history.Event;
@@ -42,7 +43,7 @@ class VerdictTest {
         run.readBalance(2, 10, 0);
         run.readBalance(23, 25, 0);
         run.lookUp(24, 25, 29, Span.open(5, 1, Status.UNUSED));
-        run.write(25, Call.REPEAT, new Span(0, 3, Status.APPLIED, "", 10, 0, true));
+        run.write(25, Call.REPEAT, new Span(0, 3, Status.APPLIED, "", 10, 0, true, Basis.COMMIT));
         run.write(25, Call.ALTER, Span.open(1, 1, Status.CONFLICT));
         run.statement(11, 30, run.rows.subList(3, 5));
         run.feedPage(11, 30, 30, run.rows.subList(3, 5));
@@ -58,8 +59,20 @@ class VerdictTest {
 
     @Test
     void anOutcomeThatChangedIsFound() throws IOException {
-        run.write(2, Call.RETRY, new Span(0, 1, Status.DECLINED, "insufficient_funds", 10, 0, true));
+        run.write(2, Call.RETRY, new Span(0, 1, Status.DECLINED, "insufficient_funds", 10, 0, true, Basis.COMMIT));
         assertBreaks(Promise.NOT_LOST);
+    }
+
+    @Test
+    void anEarlyAnswerThatWasUndoneIsFound() throws IOException {
+        run.write(2, Call.RETRY, new Span(0, 1, Status.APPLIED, "", 9, 0, true, Basis.VOTED));
+        assertBreaks(Promise.NOT_REORDERED);
+    }
+
+    @Test
+    void anEarlyAnswerToACallerWhoAwaitsCommitsIsFound() throws IOException {
+        run.write(2, Call.HEDGE, new Span(0, 1, Status.APPLIED, "", 10, 0, true, Basis.LOCKED));
+        assertBreaks(Promise.CERTIFICATE_NAMED);
     }
 
     @Test
@@ -247,7 +260,7 @@ class VerdictTest {
     @Test
     void aSpareThatLeavesANewWritePendingWithoutAQuorumIsFound() throws IOException {
         run.events.add(new Event.SecondGateway(0, 0));
-        run.write(12, Call.SEND, new Span(6, 1, Status.PENDING, "not_the_writer", 0, 0, false));
+        run.write(12, Call.SEND, new Span(6, 1, Status.PENDING, "not_the_writer", 0, 0, false, Basis.NONE));
         assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
     }
 
@@ -262,7 +275,7 @@ class VerdictTest {
     void aLateReturnToServiceIsFoundEvenIfOldOutcomesAreToldMeanwhile() throws IOException {
         run.forget(20);
         run.events.add(new Event.Excuse(11 * SECOND, 3 * SECOND, List.of(0)));
-        run.write(16, Call.REPEAT, new Span(0, 3, Status.APPLIED, "", 10, 0, true));
+        run.write(16, Call.REPEAT, new Span(0, 3, Status.APPLIED, "", 10, 0, true, Basis.COMMIT));
         assertBreaks(Promise.SERVICE_RESUMES);
     }
 

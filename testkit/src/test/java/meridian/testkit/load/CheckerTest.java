@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import meridian.client.Basis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.check.Balances;
@@ -29,6 +30,7 @@ class CheckerTest {
     private static final long BOB = AccountId.key(1, 9);
 
     private final List<Answers> answers = new ArrayList<>();
+    private final List<Answers> finals = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private final Map<Long, Limit> limitsBefore = new HashMap<>();
     private final Map<Long, Limit> limitsAfter = new HashMap<>();
@@ -76,8 +78,17 @@ class CheckerTest {
 
     @Test
     void aRefusedTransferMustNotBeOnTheLedger() {
-        answers.add(new Answers(0, 0, 1, Answers.REFUSED, 0, 0, 0));
+        answers.add(new Answers(0, 0, 1, Answers.REFUSED, 0, 0, Basis.NONE, 0));
         assertFinds("refused or is a repeat", check(40, 60, new Posting(13, 0, 0, 0, ALICE, BOB, 60, true)));
+    }
+
+    @Test
+    void anEarlyAnswerMustKeepItsPlace() {
+        answer(0, APPLIED, 11);
+        finals.add(new Answers(0, 0, 1, APPLIED.code(), 11, 0, Basis.COMMIT, 0));
+        assertEquals(List.of(), check(40, 60).examples());
+        finals.set(0, new Answers(0, 0, 1, APPLIED.code(), 12, 0, Basis.COMMIT, 0));
+        assertFinds("the early answer", check(40, 60));
     }
 
     @Test
@@ -114,13 +125,13 @@ class CheckerTest {
     }
 
     private void answer(int bank, Outcome outcome, long height) {
-        answers.add(new Answers(bank, 0, 1, outcome.code(), height, 0, 0));
+        answers.add(new Answers(bank, 0, 1, outcome.code(), height, 0, Basis.LOCKED, 0));
     }
 
     private Findings check(long alice, long bob, Posting... listed) {
         var checker = new Checker(
                 new OneEach(),
-                new Transcript(answers, readings, 0, 0, 0),
+                new Transcript(answers, finals, readings, 0, 0, 0),
                 balances(10, 100, 0, limitsBefore),
                 balances(20, alice, bob, limitsAfter));
         List.of(listed).forEach(checker);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.client.Basis;
 import meridian.protocol.operation.AccountId;
 import meridian.testkit.load.report.Figures;
 import meridian.testkit.load.report.Period;
@@ -71,10 +72,13 @@ class LoadTest {
         List<Answers> answers = IntStream.range(0, 2)
                 .boxed()
                 .flatMap(bank -> IntStream.range(0, traffic.count(bank))
-                        .mapToObj(i -> new Answers(bank, i, 1, 0, 1, i, traffic.dueNanos(bank, i) + SECOND / 100)))
+                        .mapToObj(i -> new Answers(
+                                bank, i, 1, 0, 1, i, Basis.COMMIT, traffic.dueNanos(bank, i) + SECOND / 100)))
                 .toList();
         var figures = new Figures(
-                traffic, new Transcript(answers, List.of(), 0, 0, 3 * SECOND), new Period(0, SECOND, SECOND));
+                traffic,
+                new Transcript(answers, List.of(), List.of(), 0, 0, 3 * SECOND),
+                new Period(0, SECOND, SECOND));
 
         assertEquals(10, figures.all().percentileMs(99), 0.1);
         assertEquals(5, figures.all().unfinished());
@@ -86,10 +90,10 @@ class LoadTest {
     void aBacklogLowersTheCertifiedRate() {
         Traffic traffic = traffic(Shape.USUAL, 1, new Step(1000, 1));
         List<Answers> late = IntStream.range(0, 3)
-                .mapToObj(bank -> new Answers(bank, 0, traffic.count(bank), 0, 1, 0, 4 * SECOND))
+                .mapToObj(bank -> new Answers(bank, 0, traffic.count(bank), 0, 1, 0, Basis.COMMIT, 4 * SECOND))
                 .toList();
-        var figures =
-                new Figures(traffic, new Transcript(late, List.of(), 0, 0, 4 * SECOND), new Period(0, SECOND, SECOND));
+        var figures = new Figures(
+                traffic, new Transcript(late, List.of(), List.of(), 0, 0, 4 * SECOND), new Period(0, SECOND, SECOND));
 
         assertEquals(1000, figures.offeredPerSecond());
         assertEquals(250, figures.certifiedPerSecond());

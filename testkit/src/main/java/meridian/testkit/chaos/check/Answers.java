@@ -1,5 +1,6 @@
 package meridian.testkit.chaos.check;
 
+import static meridian.testkit.chaos.history.Promise.CERTIFICATE_NAMED;
 import static meridian.testkit.chaos.history.Promise.NEW_ONCE;
 import static meridian.testkit.chaos.history.Promise.NOT_LOST;
 import static meridian.testkit.chaos.history.Promise.NOT_REORDERED;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import meridian.client.Basis;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Call;
 import meridian.testkit.chaos.history.Plan;
@@ -43,6 +45,7 @@ final class Answers {
     private final Heights ofAll = new Heights();
     private final List<Heights> ofBank;
     private final List<BitSet> toldAsNew;
+    private final long[] byBasis = new long[Basis.values().length];
 
     Answers(Plan plan, Sent sent, Replay ledger, Findings findings) {
         this.plan = plan;
@@ -74,6 +77,7 @@ final class Answers {
         for (Span span : write.answers()) {
             checkKind(write, span);
             checkNewOnce(write, span);
+            checkBasis(write, span);
             for (int serial = span.first(); serial < span.end(); serial++) {
                 long place = ledger.placeOf(write.bank(), serial);
                 if (span.status().isCertified()) checkCertified(write.atMicros(), write.bank(), span, serial);
@@ -99,6 +103,22 @@ final class Answers {
             case CANCELLED, PENDING, REFUSED, FAILED, TIMED_OUT -> true;
         };
         findings.require(NOT_REPEATED, isRight, () -> describe(write, span));
+    }
+
+    /// An early answer is held against the ledger like any other.
+    private void checkBasis(Event.Write write, Span span) {
+        boolean isNamed = span.status().isCertified() == (span.basis() != Basis.NONE);
+        boolean isAwaited = write.call() != Call.HEDGE || !span.basis().isEarly();
+        findings.require(CERTIFICATE_NAMED, isNamed && isAwaited, () -> describe(write, span));
+        byBasis[span.basis().ordinal()] += span.count();
+    }
+
+    String line() {
+        return "Certified answers to writes: %d voted, %d locked, %d commit"
+                .formatted(
+                        byBasis[Basis.VOTED.ordinal()],
+                        byBasis[Basis.LOCKED.ordinal()],
+                        byBasis[Basis.COMMIT.ordinal()]);
     }
 
     private void checkNewOnce(Event.Write write, Span span) {

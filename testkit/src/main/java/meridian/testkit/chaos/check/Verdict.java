@@ -54,6 +54,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         var report = new ArrayList<>(service.lines());
         report.addAll(nodes.lines());
         report.add("Seed " + header.seed() + ": " + ledger.rows() + " transfers and cancels on the ledger");
+        report.add(answers.line());
         report.addAll(findings.lines());
         return new Verdict(findings.broken(), report);
     }

@@ -17,7 +17,7 @@ public sealed interface Event {
         SEND,
         /// The same again, while some have no outcome.
         RETRY,
-        /// The same again on another connection, while an attempt is under way.
+        /// The same again on another connection, while an attempt is under way. It waits for the COMMIT certificate.
         HEDGE,
         /// The same again, when all have an outcome.
         REPEAT,

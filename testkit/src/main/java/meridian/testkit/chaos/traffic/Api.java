@@ -82,7 +82,8 @@ record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry>
     /// The request's own timeout ends with the headers, and a host can lose power in the middle of a body.
     private Reply post(Scope scope, String path, String body) throws InterruptedException {
         Entry gateway = BankTokens.forScope(cluster, chosen.get(), scope);
-        var request = ClusterHttp.request(gateway, path + "?" + WAIT, PATIENCE).POST(BodyPublishers.ofString(body));
+        var request = ClusterHttp.request(gateway, path + (path.contains("?") ? "&" : "?") + WAIT, PATIENCE)
+                .POST(BodyPublishers.ofString(body));
         var exchange = new FutureTask<>(() -> http.exchange(gateway, request));
         Thread.startVirtualThread(exchange);
         try {

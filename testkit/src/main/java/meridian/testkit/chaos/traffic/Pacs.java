@@ -49,7 +49,15 @@ final class Pacs {
         };
         if (!status.isCertified()) return Span.open(serial, 1, status);
         String[] place = text(transaction, "ClrSysRef").split("/", -1);
-        return new Span(serial, 1, status, "", Long.parseLong(place[0]), Integer.parseInt(place[1]), true);
+        return new Span(
+                serial,
+                1,
+                status,
+                "",
+                Long.parseLong(place[0]),
+                Integer.parseInt(place[1]),
+                true,
+                Teller.basisOf(text(transaction, "Crt")));
     }
 
     static String party(String role, String account) {

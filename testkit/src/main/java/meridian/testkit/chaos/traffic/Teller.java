@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.cli.Causes;
+import meridian.client.Basis;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.Amount;
@@ -81,7 +82,8 @@ record Teller(
         String body = isMessage
                 ? Pacs.message(plan, transfers)
                 : transfers.stream().map(this::json).collect(Collectors.joining(",", "[", "]"));
-        Reply reply = way.post(isMessage ? "/v1/pacs.008" : TRANSFERS, body);
+        Reply reply =
+                way.post((isMessage ? "/v1/pacs.008" : TRANSFERS) + (call == Call.HEDGE ? "?await=commit" : ""), body);
         if (reply.code() != 200) return record(call, sentMicros, List.of(Span.open(first, count, reply.otherwise())));
         if (isMessage) {
             List<String> outcomes = Pacs.transactionsIn(reply.text());
@@ -193,7 +195,12 @@ record Teller(
                 text(outcome, "reason"),
                 outcome.path("height").asLong(0),
                 outcome.path("index").asInt(0),
-                outcome.path("replayed").asBoolean(false));
+                outcome.path("replayed").asBoolean(false),
+                basisOf(text(outcome, "certificate")));
+    }
+
+    static Basis basisOf(String certificate) {
+        return certificate.isEmpty() ? Basis.NONE : Basis.labelled(certificate);
     }
 
     private String json(Plan.Transfer transfer) {

@@ -3,9 +3,11 @@ package meridian.testkit.load.check;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import meridian.client.Basis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.traffic.Answers;
@@ -55,6 +57,20 @@ public final class Checker implements Consumer<Posting> {
             if (answers.code() != Answers.REJECTED || traffic.mayRepeatIds()) continue;
             for (int i = 0; i < answers.count(); i++)
                 findings.add(() -> "a valid transfer with a fresh id was rejected");
+        }
+        compareEarlyWith(transcript.finals());
+    }
+
+    private void compareEarlyWith(List<Answers> finals) {
+        var byFirst = new HashMap<List<Integer>, Answers>();
+        finals.forEach(each -> byFirst.put(List.of(each.bank(), each.firstSequence()), each));
+        for (Answers early : certified) {
+            Answers later = byFirst.get(List.of(early.bank(), early.firstSequence()));
+            boolean holds = later == null
+                    || (later.basis() == Basis.COMMIT
+                            && later.code() == early.code()
+                            && Answers.LEDGER_ORDER.compare(later, early) == 0);
+            if (!holds) findings.add(() -> "the early answer " + early + " ended as " + later);
         }
     }
 

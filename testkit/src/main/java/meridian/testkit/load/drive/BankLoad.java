@@ -140,6 +140,6 @@ final class BankLoad {
     }
 
     synchronized Transcript transcript() {
-        return new Transcript(List.copyOf(answers), List.copyOf(readings), retried, failedReads, nowNanos());
+        return new Transcript(List.copyOf(answers), List.of(), List.copyOf(readings), retried, failedReads, nowNanos());
     }
 }

@@ -1,5 +1,8 @@
 package meridian.testkit.load.drive;
 
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.client.Answer;
 import meridian.testkit.load.traffic.Traffic;
 
 /// One bank's way into the ledger. One thread calls it, and no call blocks.
@@ -9,6 +12,10 @@ public interface Door {
 
     /// Sends consecutive transfers of the bank. Some thread later fills in the reply and closes it.
     void send(Traffic traffic, int firstSequence, int count, Reply reply);
+
+    /// Sends these transfers again and waits for their COMMIT certificates. Some thread later gives `listener` the
+    /// answers in order: fewer or none, if the request failed.
+    void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener);
 
     /// Asks for a proven balance. Some thread later calls one of the listener's methods.
     void read(long account, long minHeight, BalanceListener listener);

@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.testkit.load.traffic.Traffic;
@@ -36,6 +38,7 @@ final class HttpDoor implements Door {
     }
 
     private final List<HttpGateway> gateways;
+    private final Await await;
 
     // Guarded by this.
     private final Set<Call> open = new LinkedHashSet<>();
@@ -44,7 +47,8 @@ final class HttpDoor implements Door {
     private boolean hasMoved;
     private @Nullable Call scout;
 
-    HttpDoor(List<HttpGateway> gateways) {
+    HttpDoor(List<HttpGateway> gateways, Await await) {
+        this.await = await;
         this.gateways = gateways;
     }
 
@@ -64,6 +68,12 @@ final class HttpDoor implements Door {
             begin(call, position);
         }
         post(position, List.of(call));
+    }
+
+    @Override
+    public void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener) {
+        var transfers = sequences.stream().map(sequence -> new HttpGateway.Transfers(traffic, sequence, 1));
+        current().pay(transfers.toList(), Await.COMMIT, listener);
     }
 
     @Override
@@ -128,7 +138,7 @@ final class HttpDoor implements Door {
     }
 
     private void post(int position, List<Call> calls) {
-        gateways.get(position).pay(calls.stream().map(call -> call.transfers).toList(), answers -> {
+        gateways.get(position).pay(calls.stream().map(call -> call.transfers).toList(), await, answers -> {
             int start = 0;
             for (Call call : calls) {
                 int end = start + call.transfers.count();
@@ -159,7 +169,8 @@ final class HttpDoor implements Door {
             if (call.unrefused > (isRefused ? 0 : 1))
                 answers = answers.stream().map(Answer::besideOpenAttempt).toList();
         }
-        for (Answer answer : answers) call.reply.add(answer.status(), answer.reason(), answer.height(), answer.index());
+        for (Answer answer : answers)
+            call.reply.add(answer.status(), answer.reason(), answer.height(), answer.index(), answer.basis());
         call.reply.close();
     }
 

@@ -12,6 +12,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Machine;
 import meridian.cli.csv.Spellings;
+import meridian.client.Await;
 import meridian.transport.io.IoThreads;
 
 /// Doors to the running gateway processes.
@@ -21,7 +22,8 @@ public final class HttpDoors implements Doors {
     private final Map<Integer, Door> doors = new TreeMap<>();
 
     /// Connections open as they are needed, up to `maxConnections` for each of a bank's gateways.
-    public HttpDoors(Cluster cluster, List<Entry> banks, Spellings spellings, int maxConnections) throws IOException {
+    public HttpDoors(Cluster cluster, List<Entry> banks, Spellings spellings, int maxConnections, Await await)
+            throws IOException {
         Optional<Path> certificate = cluster.certificateFile();
         SslContext tls = certificate.isEmpty()
                 ? null
@@ -32,7 +34,7 @@ public final class HttpDoors implements Doors {
             List<HttpGateway> gateways = cluster.gatewaysOf(bank.bank()).stream()
                     .map(gateway -> new HttpGateway(threads, gateway, tls, maxConnections, spellings))
                     .toList();
-            doors.put(spellings.bankIndex(bank.bank()), new HttpDoor(gateways));
+            doors.put(spellings.bankIndex(bank.bank()), new HttpDoor(gateways, await));
         }
     }
 

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
@@ -36,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// One gateway's HTTP API. The gateway verifies each certificate before it answers.
 final class HttpGateway {
-    private static final String TRANSFERS = "/v1/transfers?timeout_ms=10000";
+    private static final String TRANSFERS = "/v1/transfers?timeout_ms=10000&await=";
 
     /// Consecutive transfers of the bank.
     record Transfers(Traffic traffic, int firstSequence, int count) {}
@@ -67,7 +68,7 @@ final class HttpGateway {
     }
 
     /// Some thread later gives `listener` the answers in order: fewer or none, if the request failed.
-    void pay(List<Transfers> all, Consumer<List<Answer>> listener) {
+    void pay(List<Transfers> all, Await await, Consumer<List<Answer>> listener) {
         boolean isArray = all.size() > 1 || all.getFirst().count > 1;
         body.setLength(0);
         if (isArray) body.append('[');
@@ -76,7 +77,7 @@ final class HttpGateway {
         }
         body.setLength(body.length() - 1);
         if (isArray) body.append(']');
-        connections.send(request(HttpMethod.POST, TRANSFERS, body.toString()), response -> {
+        connections.send(request(HttpMethod.POST, TRANSFERS + await.label(), body.toString()), response -> {
             var answers = new ArrayList<Answer>();
             try {
                 if (response != null) readOutcomes(response, answers::add);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import meridian.client.Basis;
 import meridian.client.Status;
 import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.traffic.Answers;
@@ -31,6 +32,7 @@ public final class Reply {
     private int code;
     private long height;
     private int firstIndex;
+    private Basis basis = Basis.NONE;
 
     /// @param followsOpenAttempt an earlier attempt was not refused and may still apply, so a refusal ends nothing
     Reply(BankLoad bank, int firstSequence, int count, boolean followsOpenAttempt) {
@@ -41,13 +43,15 @@ public final class Reply {
     }
 
     /// The answer to the next transfer. Its height and index count only if it is certified.
-    public void add(Status status, String reason, long atHeight, int atIndex) {
+    public void add(Status status, String reason, long atHeight, int atIndex, Basis restsOn) {
         if (firstSequence + count == endSequence) throw new IllegalStateException("more answers than transfers");
-        int next = codeOf(status, reason);
-        boolean continues = next == code && (next < 0 || (atHeight == height && atIndex == firstIndex + count));
+        int next = status == Status.REFUSED && followsOpenAttempt ? PENDING : codeOf(status, reason);
+        boolean continues =
+                next == code && restsOn == basis && (next < 0 || (atHeight == height && atIndex == firstIndex + count));
         if (count == 0 || !continues) {
             endRun();
             code = next;
+            basis = restsOn;
             height = next < 0 ? 0 : atHeight;
             firstIndex = next < 0 ? 0 : atIndex;
         }
@@ -59,6 +63,7 @@ public final class Reply {
         endRun();
         count = endSequence - firstSequence;
         code = PENDING;
+        basis = Basis.NONE;
         endRun();
         bank.take(runs);
     }
@@ -66,18 +71,18 @@ public final class Reply {
     private void endRun() {
         if (answeredNanos == 0) answeredNanos = bank.nowNanos();
         if (count == 0) return;
-        runs.add(new Answers(bank.index(), firstSequence, count, code, height, firstIndex, answeredNanos));
+        runs.add(new Answers(bank.index(), firstSequence, count, code, height, firstIndex, basis, answeredNanos));
         firstSequence += count;
         count = 0;
     }
 
-    private int codeOf(Status status, String reason) {
+    static int codeOf(Status status, String reason) {
         return switch (status) {
             case APPLIED -> Outcome.APPLIED.code();
             case CANCELLED -> Outcome.CANCELLED.code();
             case DECLINED -> DECLINES.containsKey(reason) ? DECLINES.get(reason).code() : Answers.REJECTED;
             case PENDING -> PENDING;
-            case REFUSED -> followsOpenAttempt ? PENDING : Answers.REFUSED;
+            case REFUSED -> Answers.REFUSED;
             case CONFLICT, INVALID -> Answers.REJECTED;
         };
     }

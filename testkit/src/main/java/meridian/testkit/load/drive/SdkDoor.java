@@ -1,7 +1,12 @@
 package meridian.testkit.load.drive;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Await;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.OperationsBuilder;
@@ -14,9 +19,11 @@ final class SdkDoor implements Door {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final Gateway gateway;
+    private final Await await;
     private final TransferFields transfer = new TransferFields();
 
-    SdkDoor(Gateway gateway) {
+    SdkDoor(Gateway gateway, Await await) {
+        this.await = await;
         this.gateway = gateway;
     }
 
@@ -28,18 +35,29 @@ final class SdkDoor implements Door {
 
     @Override
     public void send(Traffic traffic, int firstSequence, int count, Reply reply) {
+        byte[] packed = pack(traffic, count, i -> firstSequence + i);
+        var _ = gateway.submit(packed, null, await, TIMEOUT).thenAccept(answers -> fill(reply, answers));
+    }
+
+    @Override
+    public void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener) {
+        var _ = gateway.submit(pack(traffic, sequences.size(), sequences::get), null, Await.COMMIT, TIMEOUT)
+                .thenAccept(answers -> listener.accept(answers.toList()));
+    }
+
+    private byte[] pack(Traffic traffic, int count, IntUnaryOperator sequences) {
         var operations = new OperationsBuilder(gateway.bank(), count);
         for (int i = 0; i < count; i++) {
-            traffic.describe(gateway.bank(), firstSequence + i, transfer);
+            traffic.describe(gateway.bank(), sequences.applyAsInt(i), transfer);
             operations.transfer(
                     transfer.idHigh, transfer.idLow, AccountId.numberOf(transfer.from), transfer.to, transfer.amount);
         }
-        var _ = gateway.submit(operations.packed(), TIMEOUT).thenAccept(answers -> fill(reply, answers));
+        return operations.packed();
     }
 
     private static void fill(Reply reply, Answers answers) {
         for (int i = 0; i < answers.size(); i++) {
-            reply.add(answers.status(i), answers.reason(i), answers.height(i), answers.index(i));
+            reply.add(answers.status(i), answers.reason(i), answers.height(i), answers.index(i), answers.basis(i));
         }
         reply.close();
     }

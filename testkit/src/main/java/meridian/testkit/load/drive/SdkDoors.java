@@ -15,6 +15,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
+import meridian.client.Await;
 import meridian.client.ClientSettings;
 import meridian.client.core.Gateway;
 import meridian.gateway.GatewayProcess;
@@ -28,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 /// other callers, and starts the processes again at the end, also after Ctrl-C.
 public final class SdkDoors implements Doors {
     private final Cluster cluster;
+    private final Await await;
     private final Processes processes;
     private final List<Entry> toRestart = new ArrayList<>();
     private final List<GatewayProcess> hosted = new ArrayList<>();
     private final Map<Integer, Door> doors = new TreeMap<>();
 
-    private SdkDoors(Cluster cluster) {
+    private SdkDoors(Cluster cluster, Await await) {
+        this.await = await;
         this.cluster = cluster;
         this.processes = new Processes(cluster);
     }
@@ -41,10 +44,10 @@ public final class SdkDoors implements Doors {
     /// Returns once every bank can write.
     ///
     /// @param absentBank gets no gateway meanwhile
-    public static SdkDoors open(Cluster cluster, int maxBatchOperations, @Nullable String absentBank)
+    public static SdkDoors open(Cluster cluster, int maxBatchOperations, Await await, @Nullable String absentBank)
             throws IOException, InterruptedException {
         Logger.getLogger("").setLevel(Level.SEVERE);
-        var doors = new SdkDoors(cluster);
+        var doors = new SdkDoors(cluster, await);
         Runtime.getRuntime().addShutdownHook(new Thread(doors::closeAtExit));
         try {
             int limit = Math.min(maxBatchOperations, ClientSettings.DEFAULT.maxBatchOperations());
@@ -84,7 +87,7 @@ public final class SdkDoors implements Doors {
         for (String bank : process.banks()) {
             Gateway gateway = process.gateway(bank);
             if (!cluster.gatewayOf(bank).orElseThrow().name().equals(entry.name())) continue;
-            doors.put(gateway.bank(), new SdkDoor(gateway));
+            doors.put(gateway.bank(), new SdkDoor(gateway, await));
         }
     }
 

@@ -3,6 +3,7 @@ package meridian.testkit.load.report;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.client.Basis;
 import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Reading;
@@ -19,6 +20,7 @@ public final class Figures {
     private final List<Waits> timeline;
     private final List<List<Waits>> banksByStep;
     private final long[] certifiedByStep;
+    private final long[] byBasis = new long[Basis.values().length];
     private long declined;
     private long rejected;
     private long unfinishedInWarmup;
@@ -61,6 +63,7 @@ public final class Figures {
                 bank.addFinished(answers.answeredNanos() - dueNanos);
                 step.addFinished(answers.answeredNanos() - dueNanos);
                 waitsOf(answers.bank(), dueNanos).addFinished(answers.answeredNanos() - dueNanos);
+                byBasis[answers.basis().ordinal()]++;
                 if (answers.code() != Outcome.APPLIED.code()) declined++;
                 lastAnswerNanos = Math.max(lastAnswerNanos, answers.answeredNanos());
             }
@@ -124,6 +127,11 @@ public final class Figures {
     /// The time needed to work off a backlog counts, so a ledger that falls behind does not show the offered rate.
     public double certifiedPerSecond() {
         return all.finished() * 1e9 / (Math.max(lastAnswerNanos, period.endNanos()) - period.startNanos());
+    }
+
+    /// How many answers rested on this certificate.
+    public long restingOn(Basis basis) {
+        return byBasis[basis.ordinal()];
     }
 
     public long declined() {

@@ -2,6 +2,7 @@ package meridian.testkit.load.report;
 
 import java.io.PrintWriter;
 import java.util.List;
+import meridian.client.Basis;
 import meridian.protocol.json.Json;
 import meridian.testkit.load.check.Findings;
 import meridian.testkit.load.traffic.Transcript;
@@ -42,6 +43,13 @@ public final class Report {
                 .put("retried", transcript.retried())
                 .put("unfinished_in_warmup", figures.unfinishedInWarmup());
         putWaits(json, all);
+        ObjectNode certificates = json.putObject("certificates");
+        for (Basis basis : List.of(Basis.VOTED, Basis.LOCKED, Basis.COMMIT))
+            certificates.put(basis.label(), figures.restingOn(basis));
+        long stretches = transcript.answers().stream()
+                .filter(run -> run.basis().isEarly())
+                .count();
+        certificates.put("early_unconfirmed", stretches - transcript.finals().size());
         if (figures.reads().offered() + transcript.failedReads() > 0) {
             putWaits(json.putObject("reads"), figures.reads())
                     .put(
@@ -105,6 +113,13 @@ public final class Report {
                 json.path("worst_bank_p99_ms"),
                 json.path("worst_bank").asString(),
                 json.path("max_ms"));
+        JsonNode certificates = json.path("certificates");
+        out.printf(
+                "Answers by certificate: %,d voted, %,d locked, %,d commit; %,d early stretches not seen committed%n",
+                certificates.path("voted").asLong(0),
+                certificates.path("locked").asLong(0),
+                certificates.path("commit").asLong(0),
+                certificates.path("early_unconfirmed").asLong(0));
         Breakdown.print(json, out);
         JsonNode reads = json.path("reads");
         if (reads.isObject()) {

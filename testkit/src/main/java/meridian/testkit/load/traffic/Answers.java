@@ -1,6 +1,7 @@
 package meridian.testkit.load.traffic;
 
 import java.util.Comparator;
+import meridian.client.Basis;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -10,7 +11,8 @@ import meridian.protocol.wire.Writer;
 ///
 /// @param code an `Outcome`'s code, or one of the negative codes here
 /// @param answeredNanos counted from the start of the run
-public record Answers(int bank, int firstSequence, int count, int code, long height, int firstIndex, long answeredNanos)
+public record Answers(
+        int bank, int firstSequence, int count, int code, long height, int firstIndex, Basis basis, long answeredNanos)
         implements Writable {
     /// Never sent, and not tried again.
     public static final int REFUSED = -1;
@@ -26,12 +28,13 @@ public record Answers(int bank, int firstSequence, int count, int code, long hei
     }
 
     public static Answers read(Reader in) {
-        return new Answers(in.u16(), in.u32(), in.u32(), (byte) in.u8(), in.u64(), in.u32(), in.u64());
+        return new Answers(
+                in.u16(), in.u32(), in.u32(), (byte) in.u8(), in.u64(), in.u32(), in.oneOf(Basis.values()), in.u64());
     }
 
     @Override
     public void write(Writer out) {
         out.u16(bank).u32(firstSequence).u32(count).u8(code & 0xff);
-        out.u64(height).u32(firstIndex).u64(answeredNanos);
+        out.u64(height).u32(firstIndex).u8(basis.ordinal()).u64(answeredNanos);
     }
 }
