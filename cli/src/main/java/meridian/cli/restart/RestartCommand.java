@@ -74,6 +74,7 @@ public final class RestartCommand extends CommandGroup {
     @Command(description = "Step 2, any one bank: work out where the ledger ends, and the new committee.")
     void plan(
             @Mixin Party party,
+            @Mixin Losses losses,
             @Option(
                             names = "--member",
                             paramLabel = "NODE",
@@ -92,18 +93,23 @@ public final class RestartCommand extends CommandGroup {
         try (var node = party.stopBestNode()
                 .orElseThrow(() -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
             Plan plan = node.rehearse().plan(signed, Objects.requireNonNullElse(members, List.of()));
+            losses.review(plan);
             Terminal.note(summary(plan));
             PublicFiles.publish(out, Json.toBytes(party.files().toJson(new PlanFile(plan, List.of()))));
         }
     }
 
     @Command(description = "Step 3, every bank: replay the plan on your own node, and add your signature to its file.")
-    void sign(@Mixin Party party, @Parameters(paramLabel = "PLAN") Path file) throws IOException, InterruptedException {
+    void sign(@Mixin Party party, @Mixin Losses losses, @Parameters(paramLabel = "PLAN") Path file) throws IOException, InterruptedException {
         PlanFile offered = party.files().readPlan(file);
         Plan plan = offered.plan();
         Reports reports = plan.check(party.founding());
         List<OwnBank> banks = party.banks();
-        banks.forEach(bank -> requireCovered(bank, plan));
+        losses.review(plan);
+        for (OwnBank bank : banks) {
+            requireCovered(bank, plan);
+            losses.requireReached(bank, plan);
+        }
         try (var node = party.stopBestNode().orElse(null)) {
             if (node == null) requireVouchedFor(offered, party.founding().domain());
             else node.rehearse().confirm(plan, reports);
@@ -179,11 +185,6 @@ public final class RestartCommand extends CommandGroup {
         Report.Signed own = Withdrawal.reportOf(bank);
         if (plan.reports().stream().noneMatch(report -> report.signature().equals(own.signature()))) {
             throw new CommandFailure("the plan leaves out the report of " + bank.name());
-        }
-        long seen = Withdrawal.seenHeight(bank);
-        if (seen >= plan.last().height()) {
-            throw new CommandFailure("the gateway of " + bank.name() + " saw height " + seen
-                    + " certified, and no report holds that block");
         }
     }
 

@@ -1,5 +1,6 @@
 package meridian.cli.restart;
 
+import meridian.replica.restart.Dropped;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.file.Path;
@@ -19,7 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// The two files of a restart ceremony. What they say in words is checked against what is signed.
 public final class RestartFiles {
-    private static final String REPORT = "meridian-restart-report/1";
+    private static final String REPORT = "meridian-restart-report/2";
+    private static final String FIRST_REPORT = "meridian-restart-report/1";
     private static final String PLAN = "meridian-restart/2";
     private static final String FIRST_PLAN = "meridian-restart/1";
 
@@ -34,7 +36,8 @@ public final class RestartFiles {
 
     public Report.Signed readReport(Path file) {
         return PublicFiles.read(file, bytes -> {
-            JsonNode json = ofThisLedger(Json.parse(bytes), REPORT);
+            JsonNode json = Json.parse(bytes);
+            ofThisLedger(json, hasFormat(json, FIRST_REPORT) ? FIRST_REPORT : REPORT);
             Report.Signed report = Reader.decode(Json.hex(json, "report"), Report.Signed::read);
             Claims.requireSame(json, claimsOf(report).set("report", json.get("report")));
             return report;
@@ -44,7 +47,7 @@ public final class RestartFiles {
     public PlanFile readPlan(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = Json.parse(bytes);
-            boolean isFirst = json.path("format").stringValue("").equals(FIRST_PLAN);
+            boolean isFirst = hasFormat(json, FIRST_PLAN);
             String format = isFirst ? FIRST_PLAN : PLAN;
             byte[] encoded = Json.hex(ofThisLedger(json, format), "plan");
             var plan = new PlanFile(
@@ -64,7 +67,7 @@ public final class RestartFiles {
 
     private ObjectNode claimsOf(Report.Signed signed) {
         Report report = signed.report();
-        var json = headed(REPORT)
+        var json = headed(report.version() == 1 ? FIRST_REPORT : REPORT)
                 .put("bank", report.bank())
                 .put("certified_height", report.certifiedHeight())
                 .put("height", report.height());
@@ -80,7 +83,19 @@ public final class RestartFiles {
                 .put("last_height", plan.last().height());
         var members = json.putArray("committee");
         plan.members().forEach(member -> members.add(member.name()));
+        for (Dropped dropped : plan.dropped()) {
+            var banks = json.withArrayProperty(dropped.reason() == Dropped.Reason.LOST ? "void" : "perhaps_void")
+                    .addObject()
+                    .put("height", dropped.height())
+                    .put("block", dropped.block().toString())
+                    .putArray("banks");
+            dropped.banks().forEach(banks::add);
+        }
         return Approvals.addTo(json, file.approvals());
+    }
+
+    private static boolean hasFormat(JsonNode json, String format) {
+        return json.path("format").stringValue("").equals(format);
     }
 
     private ObjectNode headed(String format) {

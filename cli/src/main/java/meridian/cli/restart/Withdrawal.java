@@ -69,7 +69,7 @@ final class Withdrawal {
             return keep(
                     bank,
                     file,
-                    new Report(bank.name(), System.currentTimeMillis(), held.certificate(), held.tail(), offers));
+                    new Report(bank.name(), System.currentTimeMillis(), held.certificate(), held.tail(), held.backing(), offers));
         } finally {
             for (StoppedNode node : nodes) node.close();
         }

@@ -24,7 +24,8 @@ import meridian.protocol.wire.Writer;
 /// What the banks are asked to sign, with all that they need in order to check it.
 ///
 /// @param handovers lead from the genesis to the committee that is lost
-public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Signed> reports, Restart.Order order)
+/// @param dropped what it leaves out that may have been certified
+public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Signed> reports, Restart.Order order, List<Dropped> dropped)
         implements Writable {
     /// The result of the restart's own block.
     public Commit last() {
@@ -64,12 +65,13 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
 
     public static Plan read(Reader in) {
         List<Block> blocks = in.list(Integer.MAX_VALUE, Block::read);
-        return read(in, report -> Report.Signed.read(report, tail -> readTail(tail, blocks)));
+        List<Dropped> dropped = in.list(Integer.MAX_VALUE, Dropped::read);
+ return read(in, report -> Report.Signed.read(report, tail -> readTail(tail, blocks)), dropped);
     }
 
     /// In version 1 each report has its own copy of its blocks.
     public static Plan readVersion1(Reader in) {
-        return read(in, Report.Signed::read);
+        return read(in, Report.Signed::read, List.of());
     }
 
     /// The members' tails are much the same, and each may be tens of megabytes. So every block is written once, and the
@@ -87,15 +89,15 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
             brief.put(signed.signature());
         }
         out.list(positions.keySet(), (table, block) -> table.raw(block.array()));
-        out.list(handovers).put(banks).raw(brief.toBytes()).put(order);
+        out.list(dropped).list(handovers).put(banks).raw(brief.toBytes()).put(order);
     }
 
-    private static Plan read(Reader in, Function<Reader, Report.Signed> report) {
+    private static Plan read(Reader in, Function<Reader, Report.Signed> report, List<Dropped> dropped) {
         return new Plan(
                 in.list(EpochChain.MAX_HANDOVERS, Handover::read),
                 ProvenRoster.read(in),
                 in.list(Roster.MAX_BANKS, report),
-                Restart.Order.read(in));
+                Restart.Order.read(in), dropped);
     }
 
     /// A tail that repeated a block could make a small file into a report of any size.

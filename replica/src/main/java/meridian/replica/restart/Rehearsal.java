@@ -4,7 +4,13 @@ import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeSet;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.ResultCertificate;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +42,7 @@ public final class Rehearsal {
     private final long nowMillis;
     private final Follower follower;
     private final List<Block> played = new ArrayList<>();
+    private final List<Dropped> dropped = new ArrayList<>();
     private final NavigableMap<Long, Commit> executed = Collections.synchronizedNavigableMap(new TreeMap<>());
     private final CompletableFuture<Restored> restored = new CompletableFuture<>();
     private final CompletableFuture<Boolean> installed = new CompletableFuture<>();
@@ -71,7 +78,7 @@ public final class Rehearsal {
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
         List<Commit> ends = play(reports, members);
         var order = new Restart.Order(ends);
-        return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order);
+        return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order, List.copyOf(dropped));
     }
 
     /// Refuses unless this node reaches the very results that the plan names.
@@ -85,6 +92,9 @@ public final class Rehearsal {
                     end.equals(commitAt(end.height())),
                     node.name() + " computes another result at height " + end.height() + " than the plan names");
         }
+        require(
+                Set.copyOf(dropped).equals(Set.copyOf(plan.dropped())),
+                node.name() + " finds that other blocks may be void than the plan names");
     }
 
     /// Stores what [#confirm] played, as certified by the banks.
@@ -107,11 +117,9 @@ public final class Rehearsal {
                     !cheatingBanks().contains(bank),
                     node.name() + " holds a proof against the bank of " + member + ", which cannot have a seat");
         }
-        for (Block block : reports.tailAfter(base.commit(), nowMillis)) {
-            if (block.header().epoch() >= epoch()) execute(block);
-        }
+        Commit last = playFrom(base.commit(), reports);
         reports.all().forEach(this::requireKept);
-        Commit last = executed.isEmpty() ? base.commit() : executed.lastEntry().getValue();
+        dropped.addAll(lost(reports));
         List<String> members =
                 named.isEmpty() ? reports.defaultMembers(follower.status().roster(), cheatingBanks()) : named;
         Bytes act = reports.seating(members).toBytes();
@@ -129,7 +137,29 @@ public final class Rehearsal {
         return List.copyOf(executed.values()).stream().filter(Commit::endsEpoch).toList();
     }
 
-    /// That of the next block. A member may have accepted blocks beyond the end of an earlier one, which are void.
+    /// Executes all that the reports have to add, and returns the last result. Only the end of an epoch tells who may
+    /// sign for the next, and it voids the epoch's later blocks.
+    private Commit playFrom(Commit start, Reports reports) {
+        Roster roster = follower.status().roster();
+        Branches.Choice choice = reports.after(start, roster.committee(), nowMillis);
+        Commit last = start;
+        for (Block block : choice.kept()) {
+            last = execute(block);
+            if (last.endsEpoch()) return playFrom(last, reports);
+        }
+        for (Block block : choice.disputed()) {
+            var banks = block.batches().stream()
+                    .map(Batch::bank)
+                    .filter(roster::hasBank)
+                    .distinct()
+                    .map(bank -> roster.bank(bank).name());
+            if (!played.contains(block))
+                dropped.add(new Dropped(Dropped.Reason.DISPUTED, block.height(), block.hash(), banks.toList()));
+        }
+        return last;
+    }
+
+    /// That of the next block.
     private long epoch() {
         return follower.status().roster().committee().epoch();
     }
@@ -152,7 +182,7 @@ public final class Rehearsal {
         return commit;
     }
 
-    /// Every certificate that was handed in must stay true.
+    /// The highest certificate of a block log must stay true. Its blocks are there to be fetched.
     private void requireKept(Report report) {
         Certificate<Commit> certificate = report.certificate();
         if (certificate == null) return;
@@ -161,11 +191,47 @@ public final class Rehearsal {
                 height <= follower.status().executedHeight(),
                 report.bank() + " holds a certificate of height " + height + ", whose block " + node.name()
                         + " lacks: let it catch up");
-        Commit own = commitAt(height);
-        require(
-                own == null || own.equals(certificate.statement()),
-                report.bank() + " holds a certificate of another branch at height " + height
-                        + ": agree on one branch, and have the banks on the other report with --abandon-branch");
+        require(isKept(certificate.statement()), onAnotherBranch(report, height));
+    }
+
+    /// The blocks of the gateways' certificates that could not be played.
+    private List<Dropped> lost(Reports reports) {
+        long logged = reports.all().stream().mapToLong(Report::certifiedHeight).max().orElse(0);
+        var holders = new LinkedHashMap<Commit, Set<String>>();
+        for (Report report : reports.all()) {
+            for (ResultCertificate presented : report.backing().results()) {
+                Commit result = presented.commit();
+                if (isKept(result) || !counts(presented)) continue;
+                require(result.height() > logged, onAnotherBranch(report, result.height()));
+                holders.computeIfAbsent(result, _ -> new TreeSet<>()).add(report.bank());
+            }
+        }
+        return holders.entrySet().stream()
+                .map(lost -> new Dropped(
+                        Dropped.Reason.LOST, lost.getKey().height(), lost.getKey().block(), List.copyOf(lost.getValue())))
+                .toList();
+    }
+
+    /// What an earlier ceremony left out is void already. A certificate of an epoch that the reports do not reach
+    /// cannot be checked, and is taken at its word.
+    private boolean counts(ResultCertificate presented) {
+        long epoch = presented.commit().epoch();
+        if (epoch > epoch()) return true;
+        Committee committee =
+                epoch == epoch() ? follower.status().roster().committee() : base.epochs().committeeOf(epoch);
+        return committee != null
+                && !base.epochs().wasRestartedSince(epoch)
+                && presented.certificate().isValid(base.epochs().domain(), committee);
+    }
+
+    private boolean isKept(Commit result) {
+        if (result.height() > follower.status().executedHeight()) return false;
+        Commit own = commitAt(result.height());
+        return own == null || own.equals(result);
+    }
+
+    private static String onAnotherBranch(Report report, long height) {
+        return report.bank() + " holds a certificate of another branch at height " + height + Reports.AFTER_A_FORK;
     }
 
     /// Missing only where the node has dropped or skipped that block.

@@ -5,7 +5,10 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.protocol.act.Act;
+import meridian.protocol.vote.Result;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -23,17 +26,30 @@ import org.jspecify.annotations.Nullable;
 
 /// What one bank hands in: the furthest that its nodes got, and the nodes that it offers for the new committee.
 ///
+/// @param version 1 is only read, and has no backing
 /// @param timeMillis tells it from a report for an earlier ceremony
 /// @param certificate the highest that its nodes hold
 /// @param tail the blocks above that one that its member accepted as final. Any above the end of their epoch are void
 /// @param offers with fresh voting keys, those that still have the ledger first
 public record Report(
+        int version,
         String bank,
         long timeMillis,
         @Nullable Certificate<Commit> certificate,
         List<Block> tail,
+        Backing backing,
         List<Act.Restart.Seat> offers)
         implements Signable {
+    public Report(
+            String bank,
+            long timeMillis,
+            @Nullable Certificate<Commit> certificate,
+            List<Block> tail,
+            Backing backing,
+            List<Act.Restart.Seat> offers) {
+        this(2, bank, timeMillis, certificate, tail, backing, offers);
+    }
+
     /// Not yet known to be valid.
     public record Signed(Report report, Signature signature) implements Writable {
         public Report verified(Roster roster, SigningDomain domain) {
@@ -52,12 +68,15 @@ public record Report(
             return read(in, tail -> tail.list(Integer.MAX_VALUE, Block::read));
         }
 
-        static Signed read(Reader in, Function<Reader, List<Block>> tail) {
+        static Signed read(Reader in, Function<Reader, List<Block>> blocks) {
+            int version = in.version(2);
             var report = new Report(
+                    version,
                     Names.read(in),
                     in.u64(),
                     in.optional(Certificate::readCommit),
-                    tail.apply(in),
+                    blocks.apply(in),
+ version == 1 ? Backing.NONE : Backing.read(in, blocks),
                     in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read));
             return new Signed(report, Signature.read(in));
         }
@@ -72,7 +91,16 @@ public record Report(
         return certificate == null ? 0 : certificate.statement().height();
     }
 
-    /// The highest height that it knows of.
+    /// Its certificates for results, of either kind.
+    Stream<Certificate<? extends Result>> certificates() {
+        return Stream.concat(Stream.ofNullable(certificate), backing.results().stream().map(ResultCertificate::certificate));
+    }
+
+    Stream<Block> blocks() {
+        return Stream.concat(tail.stream(), backing.blocks().stream());
+    }
+
+    /// The highest height that its nodes know to be final.
     public long height() {
         return tail.isEmpty() ? certifiedHeight() : tail.getLast().height();
     }
@@ -87,7 +115,7 @@ public record Report(
 
     @Override
     public String purpose() {
-        return "restart-report/1";
+        return "restart-report/" + version;
     }
 
     @Override
@@ -96,6 +124,8 @@ public record Report(
     }
 
     void write(Writer out, BiConsumer<Writer, Block> block) {
-        out.text(bank).u64(timeMillis).optional(certificate).list(tail, block).list(offers);
+        out.version(version).text(bank).u64(timeMillis).optional(certificate).list(tail, block);
+        if (version > 1) backing.write(out, block);
+        out.list(offers);
     }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Approval;
@@ -24,6 +25,11 @@ import meridian.protocol.wire.MalformedException;
 public final class Reports {
     /// Banks report after the ledger stopped, give or take their clocks.
     private static final long CLOCK_SLACK_MILLIS = 60_000;
+
+    static final String AFTER_A_FORK =
+            ": agree on one branch, and have the banks on the other report with --abandon-branch";
+
+    private static final String UNSOUND = " is one that no honest member would have voted for";
 
     private final List<Report> reports;
     private final Roster roster;
@@ -49,10 +55,42 @@ public final class Reports {
         return reports;
     }
 
-    /// The blocks that follow `base`: the longest tail, which must contain every other. A tail needs no proof that
-    /// it was finalized. An invented one that extends all the others is only a block of batches that their banks
+    /// The blocks that follow `base`, with which its next committee's part of the ledger ends. Any above the end of
+    /// that epoch are void.
+    Branches.Choice after(Commit base, Committee committee, long nowMillis) {
+        List<Block> tail = tailAfter(base, nowMillis);
+        Branches.Choice proved = new Branches(reports, base, committee, domain).choose();
+        long timeMillis = base.timeMillis();
+        for (int i = 0; i < proved.kept().size(); i++) {
+            Block block = proved.kept().get(i);
+            if (i >= tail.size()) {
+                require(
+                        isSound(block, timeMillis, nowMillis),
+                        "block " + block.height() + " from " + sourceOf(block) + UNSOUND);
+            } else if (!tail.get(i).equals(block)) {
+                require(
+                        tail.get(i).header().epoch() > committee.epoch(),
+                        sourceOf(tail.get(i)) + " calls block " + block.height() + " final with no proof, and "
+                                + sourceOf(block) + " has proof of another: leave out the first report");
+                return new Branches.Choice(tail, List.of());
+            }
+            timeMillis = block.header().timeMillis();
+        }
+        return tail.size() > proved.kept().size() ? new Branches.Choice(tail, proved.disputed()) : proved;
+    }
+
+    private String sourceOf(Block block) {
+        return reports.stream()
+                .filter(report -> report.blocks().anyMatch(block::equals))
+                .findFirst()
+                .orElseThrow()
+                .bank();
+    }
+
+    /// The longest tail, which must contain every other. It needs no proof that it was finalized, of which release
+    /// 1.0.0 stored none. An invented one that extends all that is proved is only a block of batches that their banks
     /// did sign, which is no more than a leader may propose.
-    public List<Block> tailAfter(Commit base, long nowMillis) {
+    private List<Block> tailAfter(Commit base, long nowMillis) {
         long epoch = base.endsEpoch() ? base.epoch() + 1 : base.epoch();
         var chain = new TreeMap<Long, Block>();
         var source = new HashMap<Long, String>();
@@ -68,8 +106,7 @@ public final class Reports {
                 require(
                         known == null || known.equals(block),
                         source.get(block.height()) + " and " + report.bank() + " hold different blocks at height "
-                                + block.height()
-                                + ": agree on one branch, and have the banks on the other report with --abandon-branch");
+                                + block.height() + AFTER_A_FORK);
             }
         }
         Hash parent = base.block();
@@ -82,7 +119,7 @@ public final class Reports {
                     "no report holds block " + (height + 1) + ", which comes before " + from
                             + ": let this node catch up, or leave out that report");
             require(block.header().parent().equals(parent), from + " is on another branch than this node");
-            require(isSound(block, timeMillis, nowMillis), from + " is one that no honest member would have voted for");
+            require(isSound(block, timeMillis, nowMillis), from + UNSOUND);
             parent = block.hash();
             height = block.height();
             timeMillis = block.header().timeMillis();

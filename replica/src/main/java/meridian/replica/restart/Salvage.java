@@ -1,5 +1,12 @@
 package meridian.replica.restart;
 
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import meridian.protocol.vote.ResultCertificate;
+import meridian.replica.signing.BackedBlocks;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -9,9 +16,11 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
 
-/// Gathers the furthest that one bank's nodes got, for its [Report].
+/// Gathers the furthest that one bank's nodes and gateways got, for its [Report].
 public final class Salvage {
     private final SortedMap<Long, Block> tail = new TreeMap<>();
+    private final List<BackedBlocks> backed = new ArrayList<>();
+    private final Set<ResultCertificate> results = new LinkedHashSet<>();
     private @Nullable Certificate<Commit> highest;
 
     /// Call it before the node's voting key is replaced.
@@ -27,9 +36,26 @@ public final class Salvage {
                     block,
                     (one, other) -> one.header().epoch() > other.header().epoch() ? one : other);
         }
+        backed.add(node.backedAbove(newest));
+        results.addAll(backed.getLast().results());
+    }
+
+    /// Takes the certificates of a gateway that has stopped.
+    public void present(List<ResultCertificate> certificates) {
+        results.addAll(certificates);
     }
 
     public Report report(String bank, long timeMillis, List<Act.Restart.Seat> offers) {
-        return new Report(bank, timeMillis, highest, List.copyOf(tail.values()), offers);
+        var backing = new Backing(
+                all(BackedBlocks::votes).toList(),
+                List.copyOf(results),
+                all(BackedBlocks::headers).toList(),
+                backed.stream().flatMap(node -> Stream.ofNullable(node.trail())).toList(),
+                all(BackedBlocks::blocks).filter(block -> !block.equals(tail.get(block.height()))).toList());
+        return new Report(bank, timeMillis, highest, List.copyOf(tail.values()), backing, offers);
+    }
+
+    private <T> Stream<T> all(Function<BackedBlocks, List<T>> part) {
+        return backed.stream().flatMap(node -> part.apply(node).stream()).distinct();
     }
 }

@@ -1,5 +1,6 @@
 package meridian.replica.restart;
 
+import meridian.replica.signing.BackedBlocks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -46,9 +47,18 @@ public record StoppedReplica(
         return store.holdings().newest();
     }
 
-    /// The blocks above that certificate for which it may have signed a result. They go with its voting key.
+    /// The blocks above that certificate that it had accepted as final. They go with its voting key.
     public List<Block> tailAbove(@Nullable Certificate<Commit> newest) {
-        return DecidedBlocks.above(newest == null ? 0 : newest.statement().height(), platform, scheme);
+        return DecidedBlocks.above(heightOf(newest), platform, scheme);
+    }
+
+    /// What it can prove above that certificate. That goes with its voting key too.
+    BackedBlocks backedAbove(@Nullable Certificate<Commit> newest) {
+        return BackedBlocks.above(heightOf(newest), platform, scheme);
+    }
+
+    private static long heightOf(@Nullable Certificate<Commit> certificate) {
+        return certificate == null ? 0 : certificate.statement().height();
     }
 
     /// Destroys the voting key, so that the node never again signs in the old epoch, and returns the next one.

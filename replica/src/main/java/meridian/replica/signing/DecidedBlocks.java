@@ -13,7 +13,7 @@ import meridian.replica.port.Platform;
 /// What a stopped member had accepted as final. Any of it may be behind a certificate that only a gateway holds: a
 /// COMMIT leaves once the decision is synced, and is itself recorded only with the next sync.
 public final class DecidedBlocks {
-    private static final int SEGMENT_BYTES = 4096;
+    static final int SEGMENT_BYTES = 4096;
 
     private DecidedBlocks() {}
 

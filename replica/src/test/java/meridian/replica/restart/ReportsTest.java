@@ -30,29 +30,7 @@ import meridian.protocol.wire.Reader;
 import org.junit.jupiter.api.Test;
 
 /// What the banks conclude from each other's reports, some of which may be false.
-class ReportsTest {
-    private static final Ed25519 SCHEME = Ed25519.SCHEME;
-    private static final long NOW = 1_000_000;
-
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final List<BankSecrets> banks = IntStream.range(0, 4)
-            .mapToObj(i -> BankSecrets.create(
-                    "B" + i,
-                    null,
-                    List.of(new BankSecrets.NodePlan("core-" + i, Role.CORE, new Address("localhost", 1))),
-                    _ -> newKey().key(),
-                    SCHEME,
-                    random))
-            .toList();
-    private final Genesis genesis = Genesis.found(
-            "EUR",
-            2,
-            new OpeningState(0, 0, Hash.ZERO),
-            Parameters.defaults(),
-            banks.stream().map(BankSecrets::description).toList(),
-            SCHEME);
-    private final SigningDomain domain = genesis.domain(SCHEME);
-    private final Commit base = new Commit(1, 10, NOW, genesis.hash(), Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
+class ReportsTest extends FourBanks {
     private final Block first = block(1, 11, base.block(), NOW);
     private final Block second = block(1, 12, first.hash(), NOW);
 
@@ -110,32 +88,14 @@ class ReportsTest {
     private List<Block> tailOf(List<Block> one, List<Block> two, List<Block> three) {
         return reports(List.of(
                         report(0, NOW, "core-0", one), report(1, NOW, "core-1", two), report(2, NOW, "core-2", three)))
-                .tailAfter(base, NOW);
-    }
-
-    private Reports reports(List<Report.Signed> signed) {
-        return new Reports(signed, genesis.roster(), NOW, domain);
+                .after(base, genesis.roster().committee(), NOW).kept();
     }
 
     private Report.Signed report(int bank, long timeMillis, String offer, List<Block> tail) {
-        var report =
-                new Report("B" + bank, timeMillis, null, tail, List.of(new Act.Restart.Seat(offer, newKey().key())));
-        var signed = new Report.Signed(
-                report, domain.sign(SCHEME.signer(banks.get(bank).governanceSeed()), report));
-        return Reader.decode(signed.encoded(), Report.Signed::read);
+        return report(bank, timeMillis, offer, tail, Backing.NONE);
     }
 
     private static Block block(long view, long height, Hash parent, long timeMillis, Batch... batches) {
         return Block.of(1, view, height, parent, timeMillis, List.of(batches), List.of());
-    }
-
-    private Signer newKey() {
-        return SCHEME.signer(BankSecrets.newSeed(random));
-    }
-
-    private static void assertRefused(String reason, Supplier<?> step) {
-        String refusal =
-                String.valueOf(assertThrows(MalformedException.class, step::get).getMessage());
-        assertTrue(refusal.contains(reason), refusal);
     }
 }

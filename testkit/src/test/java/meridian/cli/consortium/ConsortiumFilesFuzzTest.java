@@ -1,5 +1,10 @@
 package meridian.cli.consortium;
 
+import meridian.replica.restart.Dropped;
+import meridian.replica.restart.Backing;
+import meridian.protocol.vote.ResultCertificate;
+import meridian.protocol.chain.Trail;
+import meridian.protocol.chain.Block;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -83,7 +88,7 @@ class ConsortiumFilesFuzzTest {
                 MEMBERS.anchor().certificate());
         var order = new Restart.Order(
                 List.of(CONSORTIUM.chain().commitAt(CONSORTIUM.committee().firstHeight() - 1)));
-        var plan = new Plan(MEMBERS.handovers(), banks, List.of(report()), order);
+        var plan = new Plan(MEMBERS.handovers(), banks, List.of(report()), order, List.of(new Dropped(Dropped.Reason.LOST, 7, order.hash(), List.of("B01"))));
         var good = new RestartFiles.PlanFile(plan, List.of(Approval.of(order, "B01", GOVERNOR, DOMAIN)));
 
         fuzz(restartFiles.toJson(good), "plan", input -> {
@@ -115,11 +120,13 @@ class ConsortiumFilesFuzzTest {
 
     private static Report.Signed report() {
         var offer = new Act.Restart.Seat("core-1", GOVERNOR.key());
+        Block first = CONSORTIUM.chain().blockAt(1);
         var report = new Report(
                 "B01",
                 5,
                 MEMBERS.anchor().certificate(),
                 List.of(CONSORTIUM.chain().blockAt(CONSORTIUM.height())),
+                new Backing(List.of(), List.of(ResultCertificate.of(MEMBERS.anchor().certificate())), List.of(first.header().compact()), List.of(Trail.from(first.header())), List.of(first)),
                 List.of(offer));
         return new Report.Signed(report, DOMAIN.sign(GOVERNOR, report));
     }

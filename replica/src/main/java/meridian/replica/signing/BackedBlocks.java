@@ -1,0 +1,49 @@
+package meridian.replica.signing;
+
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.protocol.chain.Block;
+import meridian.protocol.chain.CompactHeader;
+import meridian.protocol.chain.Trail;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.ResultCertificate;
+import meridian.protocol.vote.Vote;
+import meridian.replica.port.Platform;
+import org.jspecify.annotations.Nullable;
+
+/// What a stopped member can prove of the blocks for which it may have signed a result. An OUTCOME leaves no mark of
+/// its own, so any block under its held lock or its tip may have an early certificate.
+///
+/// @param votes and `results` are its locks, and the certificates on which it decided
+/// @param headers lead up to the last of those, which may be above its blocks
+/// @param trail from its lock to its tip
+/// @param blocks under its locks and its tip
+public record BackedBlocks(
+        List<Certificate<Vote>> votes,
+        List<ResultCertificate> results,
+        List<CompactHeader> headers,
+        @Nullable Trail trail,
+        List<Block> blocks) {
+    private static final BackedBlocks NONE = new BackedBlocks(List.of(), List.of(), List.of(), null, List.of());
+
+    /// Those above `height`. A node without a readable signing record has none.
+    public static BackedBlocks above(long height, Platform platform, SignatureScheme scheme) {
+        SigningRecord record = SigningRecord.open(platform, scheme, DecidedBlocks.SEGMENT_BYTES);
+        if (record == null) return NONE;
+        List<Block> journaled = record.takeRecoveredBlocks();
+        Marks marks = record.marks();
+        record.close();
+        // A key signs no result in an epoch whose handover the block log lacks.
+        var handover = marks.handover();
+        if (handover != null && handover.statement().height() > height)
+            return new BackedBlocks(List.of(), List.of(ResultCertificate.of(handover)), List.of(), null, List.of());
+        List<Certificate<Vote>> locks = Stream.ofNullable(marks.lock()).toList();
+        Stream<Hash> tops = locks.stream().map(lock -> lock.statement().block());
+        List<Block> blocks = tops.flatMap(top -> DecidedBlocks.leadingTo(top, height, journaled).stream())
+                .distinct()
+                .toList();
+        return new BackedBlocks(locks, List.of(), List.of(), null, blocks);
+    }
+}
