@@ -100,7 +100,8 @@ public final class RestartCommand extends CommandGroup {
     }
 
     @Command(description = "Step 3, every bank: replay the plan on your own node, and add your signature to its file.")
-    void sign(@Mixin Party party, @Mixin Losses losses, @Parameters(paramLabel = "PLAN") Path file) throws IOException, InterruptedException {
+    void sign(@Mixin Party party, @Mixin Losses losses, @Parameters(paramLabel = "PLAN") Path file)
+            throws IOException, InterruptedException {
         PlanFile offered = party.files().readPlan(file);
         Plan plan = offered.plan();
         Reports reports = plan.check(party.founding());

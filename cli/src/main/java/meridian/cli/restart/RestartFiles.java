@@ -1,6 +1,5 @@
 package meridian.cli.restart;
 
-import meridian.replica.restart.Dropped;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
+import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import tools.jackson.databind.JsonNode;

@@ -69,7 +69,13 @@ final class Withdrawal {
             return keep(
                     bank,
                     file,
-                    new Report(bank.name(), System.currentTimeMillis(), held.certificate(), held.tail(), held.backing(), offers));
+                    new Report(
+                            bank.name(),
+                            System.currentTimeMillis(),
+                            held.certificate(),
+                            held.tail(),
+                            held.backing(),
+                            offers));
         } finally {
             for (StoppedNode node : nodes) node.close();
         }

@@ -20,9 +20,9 @@ import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
-/// Chooses among the branches of one epoch that the reports can prove. Honest members' locks and tips may conflict, so
-/// it chooses as a view change does: whatever has a certificate of any kind lies under the highest lock, or between
-/// that and the tips.
+/// Chooses among the branches of one epoch that the reports can prove. Honest members' locks and tips may
+/// conflict, so it chooses as a view change does: whatever has a certificate of any kind lies under the highest
+/// lock, or between that and the tips.
 final class Branches {
     /// @param kept from just above the base
     /// @param disputed the blocks beyond those, where the tips part
@@ -87,7 +87,8 @@ final class Branches {
             if (!next.isFinal || last.descendsFrom(next)) continue;
             require(
                     next.descendsFrom(last),
-                    last.bank + " and " + next.bank + " hold final blocks of different branches" + Reports.AFTER_A_FORK);
+                    last.bank + " and " + next.bank + " hold final blocks of different branches"
+                            + Reports.AFTER_A_FORK);
             last = next;
         }
         return last;
@@ -116,7 +117,9 @@ final class Branches {
         }
         if (!certificate.isValid(domain, committee)) return null;
         boolean joins = chain.getLast().equals(base.block());
-        require(joins || !isFinal, bank + " holds a final block of another branch than this node" + Reports.AFTER_A_FORK);
+        require(
+                joins || !isFinal,
+                bank + " holds a final block of another branch than this node" + Reports.AFTER_A_FORK);
         return joins ? new Proved(bank, rank, isFinal, chain.reversed()) : null;
     }
 
@@ -126,9 +129,10 @@ final class Branches {
         List<Block> above = reports.stream()
                 .flatMap(report -> report.backing().trails().stream())
                 .filter(trail -> anchor.equals(trail.blockAt(anchorHeight)) && isSigned(trail))
-                .flatMap(trail -> whole(trail.above(anchorHeight).steps().stream()
-                                .map(step -> step.header().hash()))
-                        .stream())
+                .flatMap(trail ->
+                        whole(trail.above(anchorHeight).steps().stream()
+                                        .map(step -> step.header().hash()))
+                                .stream())
                 .distinct()
                 .sorted(Comparator.comparingLong(Block::height))
                 .toList();

@@ -15,8 +15,8 @@ public record Dropped(Reason reason, long height, Hash block, List<String> banks
     public enum Reason {
         /// These banks hold a certificate for it, but the reports lack the block or one below it.
         LOST,
-        /// Its proposer signed a rival too. Either may have a certificate that nobody presented, and the reports look
-        /// the same whichever it is.
+        /// Its proposer signed a rival too. Either may have a certificate that nobody presented, and the reports
+        /// look the same whichever it is.
         DISPUTED
     }
 

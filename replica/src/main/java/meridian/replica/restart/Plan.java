@@ -25,7 +25,12 @@ import meridian.protocol.wire.Writer;
 ///
 /// @param handovers lead from the genesis to the committee that is lost
 /// @param dropped what it leaves out that may have been certified
-public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Signed> reports, Restart.Order order, List<Dropped> dropped)
+public record Plan(
+        List<Handover> handovers,
+        ProvenRoster banks,
+        List<Report.Signed> reports,
+        Restart.Order order,
+        List<Dropped> dropped)
         implements Writable {
     /// The result of the restart's own block.
     public Commit last() {
@@ -66,7 +71,7 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
     public static Plan read(Reader in) {
         List<Block> blocks = in.list(Integer.MAX_VALUE, Block::read);
         List<Dropped> dropped = in.list(Integer.MAX_VALUE, Dropped::read);
- return read(in, report -> Report.Signed.read(report, tail -> readTail(tail, blocks)), dropped);
+        return read(in, report -> Report.Signed.read(report, tail -> readTail(tail, blocks)), dropped);
     }
 
     /// In version 1 each report has its own copy of its blocks.
@@ -74,8 +79,9 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
         return read(in, Report.Signed::read, List.of());
     }
 
-    /// The members' tails are much the same, and each may be tens of megabytes. So every block is written once, and the
-    /// reports give its position. Blocks are told apart by their bytes, since those are what a report signs.
+    /// The members' tails are much the same, and each may be tens of megabytes. So every block is written once,
+    /// and the reports give its position. Blocks are told apart by their bytes, since those are what a report
+    /// signs.
     @Override
     public void write(Writer out) {
         var positions = new LinkedHashMap<Bytes, Integer>();
@@ -97,7 +103,8 @@ public record Plan(List<Handover> handovers, ProvenRoster banks, List<Report.Sig
                 in.list(EpochChain.MAX_HANDOVERS, Handover::read),
                 ProvenRoster.read(in),
                 in.list(Roster.MAX_BANKS, report),
-                Restart.Order.read(in), dropped);
+                Restart.Order.read(in),
+                dropped);
     }
 
     /// A tail that repeated a block could make a small file into a report of any size.

@@ -6,25 +6,25 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeSet;
-import meridian.protocol.chain.Batch;
-import meridian.protocol.committee.Committee;
-import meridian.protocol.roster.Roster;
-import meridian.protocol.vote.ResultCertificate;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import meridian.protocol.act.Act;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.Divergence;
@@ -137,8 +137,8 @@ public final class Rehearsal {
         return List.copyOf(executed.values()).stream().filter(Commit::endsEpoch).toList();
     }
 
-    /// Executes all that the reports have to add, and returns the last result. Only the end of an epoch tells who may
-    /// sign for the next, and it voids the epoch's later blocks.
+    /// Executes all that the reports have to add, and returns the last result. Only the end of an epoch tells who
+    /// may sign for the next, and it voids the epoch's later blocks.
     private Commit playFrom(Commit start, Reports reports) {
         Roster roster = follower.status().roster();
         Branches.Choice choice = reports.after(start, roster.committee(), nowMillis);
@@ -196,7 +196,8 @@ public final class Rehearsal {
 
     /// The blocks of the gateways' certificates that could not be played.
     private List<Dropped> lost(Reports reports) {
-        long logged = reports.all().stream().mapToLong(Report::certifiedHeight).max().orElse(0);
+        long logged =
+                reports.all().stream().mapToLong(Report::certifiedHeight).max().orElse(0);
         var holders = new LinkedHashMap<Commit, Set<String>>();
         for (Report report : reports.all()) {
             for (ResultCertificate presented : report.backing().results()) {
@@ -208,7 +209,10 @@ public final class Rehearsal {
         }
         return holders.entrySet().stream()
                 .map(lost -> new Dropped(
-                        Dropped.Reason.LOST, lost.getKey().height(), lost.getKey().block(), List.copyOf(lost.getValue())))
+                        Dropped.Reason.LOST,
+                        lost.getKey().height(),
+                        lost.getKey().block(),
+                        List.copyOf(lost.getValue())))
                 .toList();
     }
 
@@ -217,8 +221,9 @@ public final class Rehearsal {
     private boolean counts(ResultCertificate presented) {
         long epoch = presented.commit().epoch();
         if (epoch > epoch()) return true;
-        Committee committee =
-                epoch == epoch() ? follower.status().roster().committee() : base.epochs().committeeOf(epoch);
+        Committee committee = epoch == epoch()
+                ? follower.status().roster().committee()
+                : base.epochs().committeeOf(epoch);
         return committee != null
                 && !base.epochs().wasRestartedSince(epoch)
                 && presented.certificate().isValid(base.epochs().domain(), committee);

@@ -7,8 +7,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
-import meridian.protocol.vote.Result;
-import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -19,6 +17,8 @@ import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Result;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -76,7 +76,7 @@ public record Report(
                     in.u64(),
                     in.optional(Certificate::readCommit),
                     blocks.apply(in),
- version == 1 ? Backing.NONE : Backing.read(in, blocks),
+                    version == 1 ? Backing.NONE : Backing.read(in, blocks),
                     in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read));
             return new Signed(report, Signature.read(in));
         }
@@ -93,10 +93,11 @@ public record Report(
 
     /// Its certificates for results, of either kind.
     Stream<Certificate<? extends Result>> certificates() {
-        return Stream.concat(Stream.ofNullable(certificate), backing.results().stream().map(ResultCertificate::certificate));
+        return Stream.concat(
+                Stream.ofNullable(certificate), backing.results().stream().map(ResultCertificate::certificate));
     }
 
-    Stream<Block> blocks() {
+    public Stream<Block> blocks() {
         return Stream.concat(tail.stream(), backing.blocks().stream());
     }
 
@@ -105,7 +106,8 @@ public record Report(
         return tail.isEmpty() ? certifiedHeight() : tail.getLast().height();
     }
 
-    /// The same, without the blocks of epochs before this one, which either are void or lie below their epoch's end.
+    /// The same, without the blocks of epochs before this one, which either are void or lie below their epoch's
+    /// end.
     long heightSince(long epoch) {
         return tail.stream()
                 .filter(block -> block.header().epoch() >= epoch)

@@ -55,8 +55,8 @@ public final class Reports {
         return reports;
     }
 
-    /// The blocks that follow `base`, with which its next committee's part of the ledger ends. Any above the end of
-    /// that epoch are void.
+    /// The blocks that follow `base`, with which its next committee's part of the ledger ends. Any above the end
+    /// of that epoch are void.
     Branches.Choice after(Commit base, Committee committee, long nowMillis) {
         List<Block> tail = tailAfter(base, nowMillis);
         Branches.Choice proved = new Branches(reports, base, committee, domain).choose();
@@ -88,8 +88,8 @@ public final class Reports {
     }
 
     /// The longest tail, which must contain every other. It needs no proof that it was finalized, of which release
-    /// 1.0.0 stored none. An invented one that extends all that is proved is only a block of batches that their banks
-    /// did sign, which is no more than a leader may propose.
+    /// 1.0.0 stored none. An invented one that extends all that is proved is only a block of batches that their
+    /// banks did sign, which is no more than a leader may propose.
     private List<Block> tailAfter(Commit base, long nowMillis) {
         long epoch = base.endsEpoch() ? base.epoch() + 1 : base.epoch();
         var chain = new TreeMap<Long, Block>();

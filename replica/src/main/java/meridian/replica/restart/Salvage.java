@@ -1,19 +1,19 @@
 package meridian.replica.restart;
 
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.LinkedHashSet;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import meridian.protocol.vote.ResultCertificate;
-import meridian.replica.signing.BackedBlocks;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.ResultCertificate;
+import meridian.replica.signing.BackedBlocks;
 import org.jspecify.annotations.Nullable;
 
 /// Gathers the furthest that one bank's nodes and gateways got, for its [Report].
@@ -51,7 +51,9 @@ public final class Salvage {
                 List.copyOf(results),
                 all(BackedBlocks::headers).toList(),
                 backed.stream().flatMap(node -> Stream.ofNullable(node.trail())).toList(),
-                all(BackedBlocks::blocks).filter(block -> !block.equals(tail.get(block.height()))).toList());
+                all(BackedBlocks::blocks)
+                        .filter(block -> !block.equals(tail.get(block.height())))
+                        .toList());
         return new Report(bank, timeMillis, highest, List.copyOf(tail.values()), backing, offers);
     }
 

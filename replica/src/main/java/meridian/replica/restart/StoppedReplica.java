@@ -1,6 +1,5 @@
 package meridian.replica.restart;
 
-import meridian.replica.signing.BackedBlocks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,6 +17,7 @@ import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
+import meridian.replica.signing.BackedBlocks;
 import meridian.replica.signing.DecidedBlocks;
 import meridian.replica.signing.SigningRecord;
 import meridian.replica.storage.BlockStore;

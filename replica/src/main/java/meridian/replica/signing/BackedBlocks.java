@@ -5,7 +5,6 @@ import java.util.stream.Stream;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.chain.Trail;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.ResultCertificate;
@@ -13,13 +12,13 @@ import meridian.protocol.vote.Vote;
 import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
 
-/// What a stopped member can prove of the blocks for which it may have signed a result. An OUTCOME leaves no mark of
-/// its own, so any block under its held lock or its tip may have an early certificate.
+/// What a stopped member can prove of the blocks for which it may have signed a result. An OUTCOME leaves no mark
+/// of its own, so any block under its held lock or its tip may have an early certificate.
 ///
 /// @param votes and `results` are its locks, and the certificates on which it decided
 /// @param headers lead up to the last of those, which may be above its blocks
 /// @param trail from its lock to its tip
-/// @param blocks under its locks and its tip
+/// @param blocks all that it has voted for or stored, since a gateway may present a certificate for any
 public record BackedBlocks(
         List<Certificate<Vote>> votes,
         List<ResultCertificate> results,
@@ -40,8 +39,8 @@ public record BackedBlocks(
         if (handover != null && handover.statement().height() > height)
             return new BackedBlocks(List.of(), List.of(ResultCertificate.of(handover)), List.of(), null, List.of());
         List<Certificate<Vote>> locks = Stream.ofNullable(marks.lock()).toList();
-        Stream<Hash> tops = locks.stream().map(lock -> lock.statement().block());
-        List<Block> blocks = tops.flatMap(top -> DecidedBlocks.leadingTo(top, height, journaled).stream())
+        List<Block> blocks = journaled.stream()
+                .filter(block -> block.height() > height)
                 .distinct()
                 .toList();
         return new BackedBlocks(locks, List.of(), List.of(), null, blocks);

@@ -17,8 +17,8 @@ public final class DecidedBlocks {
 
     private DecidedBlocks() {}
 
-    /// The blocks above `height` that lead to its last decision, oldest first, as far back as its journal reaches. A
-    /// node without a readable signing record has none. The last may be void, if one before them ends the epoch.
+    /// The blocks above `height` that lead to its last decision, oldest first, as far back as its journal reaches.
+    /// A node without a readable signing record has none. The last may be void, if one before them ends the epoch.
     public static List<Block> above(long height, Platform platform, SignatureScheme scheme) {
         SigningRecord record = SigningRecord.open(platform, scheme, SEGMENT_BYTES);
         if (record == null) return List.of();

@@ -45,8 +45,10 @@ class BranchesTest extends FourBanks {
     void aLockWithoutAQuorumOrAWayToTheBaseCountsForNothing() {
         var honest = new Held(a1).lock(a1);
 
-        assertKept(List.of(a1), honest, new Held(b1).vote(signedBy(2, b1.header().vote(Vote.Kind.NOTARIZE))));
-        assertKept(List.of(a1), honest, new Held(b1).vote(signedBy(3, b1.header().vote(Vote.Kind.PROPOSE))));
+        assertKept(
+                List.of(a1), honest, new Held(b1).vote(signedBy(2, b1.header().vote(Vote.Kind.NOTARIZE))));
+        assertKept(
+                List.of(a1), honest, new Held(b1).vote(signedBy(3, b1.header().vote(Vote.Kind.PROPOSE))));
         assertKept(List.of(a1), honest, new Held(b2).lock(b2));
     }
 
@@ -72,8 +74,7 @@ class BranchesTest extends FourBanks {
     @Test
     void aTailWithNoProofDisplacesNoLock() {
         assertRefused(
-                "B1 calls block 11 final with no proof",
-                () -> choice(new Held(a1).lock(a1), new Held().tail(b1, b2)));
+                "B1 calls block 11 final with no proof", () -> choice(new Held(a1).lock(a1), new Held().tail(b1, b2)));
     }
 
     @Test
@@ -87,8 +88,14 @@ class BranchesTest extends FourBanks {
 
     @Test
     void theTipsAboveTheHighestLockAreFollowed() {
-        assertKept(List.of(a1, a2, a3), new Held(a1, a2).lock(a2), new Held(a1, a2, a3).lock(a1).tip(0, a1, a2, a3));
-        assertKept(List.of(b1), new Held(b1).lock(b1), new Held(a1, a2, a3).lock(a1).tip(0, a1, a2, a3));
+        assertKept(
+                List.of(a1, a2, a3),
+                new Held(a1, a2).lock(a2),
+                new Held(a1, a2, a3).lock(a1).tip(0, a1, a2, a3));
+        assertKept(
+                List.of(b1),
+                new Held(b1).lock(b1),
+                new Held(a1, a2, a3).lock(a1).tip(0, a1, a2, a3));
     }
 
     @Test
@@ -119,7 +126,15 @@ class BranchesTest extends FourBanks {
         Block unsigned = child(a1, 1);
         var descent = a2.header().descent();
         var outOfTurn = new Block(
-                new BlockHeader(1, 1, 12, a1.hash(), NOW, List.of(), List.of(), new Descent(3, 3, descent.ancestors(), descent.lineage(), null)),
+                new BlockHeader(
+                        1,
+                        1,
+                        12,
+                        a1.hash(),
+                        NOW,
+                        List.of(),
+                        List.of(),
+                        new Descent(3, 3, descent.ancestors(), descent.lineage(), null)),
                 List.of());
         var honest = new Held(a1, a2).lock(a1).tip(0, a1, a2);
 

@@ -1,32 +1,16 @@
 package meridian.replica.restart;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
-import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Peaks;
-import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
-import meridian.protocol.genesis.BankSecrets;
-import meridian.protocol.genesis.Genesis;
-import meridian.protocol.genesis.OpeningState;
-import meridian.protocol.roster.Address;
-import meridian.protocol.roster.Parameters;
-import meridian.protocol.roster.Role;
-import meridian.protocol.vote.Commit;
-import meridian.protocol.wire.MalformedException;
-import meridian.protocol.wire.Reader;
 import org.junit.jupiter.api.Test;
 
 /// What the banks conclude from each other's reports, some of which may be false.
@@ -88,7 +72,8 @@ class ReportsTest extends FourBanks {
     private List<Block> tailOf(List<Block> one, List<Block> two, List<Block> three) {
         return reports(List.of(
                         report(0, NOW, "core-0", one), report(1, NOW, "core-1", two), report(2, NOW, "core-2", three)))
-                .after(base, genesis.roster().committee(), NOW).kept();
+                .after(base, genesis.roster().committee(), NOW)
+                .kept();
     }
 
     private Report.Signed report(int bank, long timeMillis, String offer, List<Block> tail) {

@@ -1,10 +1,5 @@
 package meridian.cli.consortium;
 
-import meridian.replica.restart.Dropped;
-import meridian.replica.restart.Backing;
-import meridian.protocol.vote.ResultCertificate;
-import meridian.protocol.chain.Trail;
-import meridian.protocol.chain.Block;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +13,8 @@ import meridian.cli.restart.RestartFiles;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.chain.Block;
+import meridian.protocol.chain.Trail;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
@@ -27,8 +24,11 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Backing;
+import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import meridian.testkit.fuzz.Fuzzer;
@@ -88,7 +88,12 @@ class ConsortiumFilesFuzzTest {
                 MEMBERS.anchor().certificate());
         var order = new Restart.Order(
                 List.of(CONSORTIUM.chain().commitAt(CONSORTIUM.committee().firstHeight() - 1)));
-        var plan = new Plan(MEMBERS.handovers(), banks, List.of(report()), order, List.of(new Dropped(Dropped.Reason.LOST, 7, order.hash(), List.of("B01"))));
+        var plan = new Plan(
+                MEMBERS.handovers(),
+                banks,
+                List.of(report()),
+                order,
+                List.of(new Dropped(Dropped.Reason.LOST, 7, order.hash(), List.of("B01"))));
         var good = new RestartFiles.PlanFile(plan, List.of(Approval.of(order, "B01", GOVERNOR, DOMAIN)));
 
         fuzz(restartFiles.toJson(good), "plan", input -> {
@@ -126,7 +131,12 @@ class ConsortiumFilesFuzzTest {
                 5,
                 MEMBERS.anchor().certificate(),
                 List.of(CONSORTIUM.chain().blockAt(CONSORTIUM.height())),
-                new Backing(List.of(), List.of(ResultCertificate.of(MEMBERS.anchor().certificate())), List.of(first.header().compact()), List.of(Trail.from(first.header())), List.of(first)),
+                new Backing(
+                        List.of(),
+                        List.of(ResultCertificate.of(MEMBERS.anchor().certificate())),
+                        List.of(first.header().compact()),
+                        List.of(Trail.from(first.header())),
+                        List.of(first)),
                 List.of(offer));
         return new Report.Signed(report, DOMAIN.sign(GOVERNOR, report));
     }

@@ -78,7 +78,8 @@ class LargestBacklogTest {
 
     private static Report holding(List<Block> chain, Report report) {
         List<Block> tail = chain.subList((int) report.certifiedHeight(), chain.size());
-        return new Report(report.bank(), report.timeMillis(), report.certificate(), tail, report.backing(), report.offers());
+        return new Report(
+                report.bank(), report.timeMillis(), report.certificate(), tail, report.backing(), report.offers());
     }
 
     /// The added batches are signed but follow no head, so they take their room and cost execution nothing.

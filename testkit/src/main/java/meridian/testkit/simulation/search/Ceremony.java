@@ -2,11 +2,14 @@ package meridian.testkit.simulation.search;
 
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
+import static meridian.testkit.invariant.Promise.PROGRESS;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
@@ -17,11 +20,13 @@ import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
+import meridian.replica.restart.StoppedReplica;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
@@ -38,7 +43,9 @@ public final class Ceremony {
     private final Roster roster;
     private final EpochChain founding;
     private final long nowMillis;
+    private final Set<Commit> presented = new HashSet<>();
     private UnaryOperator<Report> retold = UnaryOperator.identity();
+    private @Nullable Owed owed;
     private @Nullable Plan lastPlan;
 
     /// Every node of the roster takes part, with whatever its disk holds.
@@ -54,6 +61,12 @@ public final class Ceremony {
     /// Has each bank change its report before it signs it.
     public Ceremony reporting(UnaryOperator<Report> change) {
         retold = change;
+        return this;
+    }
+
+    /// Holds the plan to these certificates, the early ones included.
+    public Ceremony owing(Owed certificates) {
+        owed = certificates;
         return this;
     }
 
@@ -76,12 +89,16 @@ public final class Ceremony {
                 .max(Comparator.comparingLong(Ceremony::newestBlock))
                 .orElseThrow();
         boolean lostHistory = consortium.firstMissingBlock() <= newestBlock(planner);
-        Plan plan = planner.whileStopped(stopped -> new Rehearsal(stopped, nowMillis).plan(reports, List.of()));
-        lastPlan = plan;
+        List<Block> played = planner.whileStopped(stopped -> plan(stopped, reports));
+        Plan plan = plan();
+        boolean keepsAll = owed == null || owed.judge(plan, played, presented);
         CERTIFIED_IS_TRUE.require(
                 plan.last().height() > consortium.height(),
                 () -> "the ceremony ends at " + plan.last() + ", though " + consortium.height() + " was certified");
-        if (lostHistory || plan.last().height() <= consortium.chain().height()) return false;
+        CERTIFIED_IS_TRUE.require(
+                played.stream().noneMatch(block -> block.height() <= consortium.height() && replacesOne(block)),
+                () -> "the ceremony replaces a block that was certified");
+        if (lostHistory || !keepsAll || played.stream().anyMatch(this::replacesOne)) return false;
 
         consortium.checker().restarted(finish(planner, plan));
         for (SimNode node : dice.some(dice.nextInt(nodes().size()), nodes())) {
@@ -97,6 +114,22 @@ public final class Ceremony {
     /// The plan that [#hold] drew up.
     public Plan plan() {
         return requireNonNull(lastPlan);
+    }
+
+    /// Returns the blocks that the plan adds to this node's chain.
+    private List<Block> plan(StoppedReplica node, List<Report.Signed> reports) {
+        var rehearsal = new Rehearsal(node, nowMillis);
+        try {
+            lastPlan = rehearsal.plan(reports, List.of());
+        } catch (MalformedException refusal) {
+            throw PROGRESS.broken("the banks can make no plan: " + refusal.getMessage());
+        }
+        return rehearsal.played();
+    }
+
+    private boolean replacesOne(Block block) {
+        return block.height() <= consortium.chain().height()
+                && !consortium.chain().blockAt(block.height()).equals(block);
     }
 
     /// A node that has fetched a state and no block since refuses to plan, and says to name another.

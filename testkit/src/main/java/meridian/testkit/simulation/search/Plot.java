@@ -8,7 +8,8 @@ import meridian.testkit.simulation.Consortium;
 public enum Plot {
     FAULTS,
     LIARS,
-    OUTAGE;
+    OUTAGE,
+    CEREMONY;
 
     /// Runs a seed to its end.
     ///
@@ -18,6 +19,10 @@ public enum Plot {
             case FAULTS -> RandomRun.run(seed);
             case LIARS -> {
                 var run = new LiarsRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case CEREMONY -> {
+                var run = new CeremonyRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OUTAGE -> {

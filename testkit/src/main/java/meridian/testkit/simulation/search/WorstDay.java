@@ -21,17 +21,19 @@ final class WorstDay {
                 .filter(node -> consortium.checker().trusts(node.name()))
                 .toList();
         if (!canFillEverySeat(consortium.roster())) return;
+        var owed = new Owed(consortium);
         var traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING).start(consortium.banks(), 100);
         consortium.runFor(dice.millis(100, 1000));
         if (dice.nextBoolean()) endAnEpoch(stage, dice, dice.pick(honest));
 
         List<SimNode> lost = dice.some(consortium.committee().faults() + 1, honest);
         if (dice.nextBoolean()) consortium.hosts().forEach(Host::cutPower);
-        lost.forEach(SimNode::wipe);
+        owed.lose(lost);
         consortium.runFor(dice.millis(100, 2000));
         cleanUpAfterLiars(consortium);
         // A liar may have been convicted meanwhile.
-        if (!canFillEverySeat(consortium.roster()) || !new Ceremony(consortium, dice).hold()) return;
+        if (!canFillEverySeat(consortium.roster())
+                || !new Ceremony(consortium, dice).owing(owed).hold()) return;
 
         new Recovery(stage).afterRestart();
         traffic.stop();
