@@ -115,6 +115,9 @@ class Bank:
 
     def wipe(self, name):
         self.kill(name)
+        self.erase(name)
+
+    def erase(self, name):
         shutil.rmtree(self.folder / name / "data")
 
     def pay_with_receipt(self, payee, *more):
@@ -186,6 +189,17 @@ class Consortium:
                  "--gateway-port", bank.port())
         self.admitted.add(bank.name)
         bank.run("up", *up_options)
+
+    def restart(self, parties, abandoning=()):
+        """Holds the restart ceremony, and returns the folder of its files."""
+        reports = self.shared / f"restart-{time.monotonic_ns()}"
+        at_once(lambda bank: bank.run("restart", "report", "--out", reports, *["--abandon-branch"] * (bank in abandoning)), parties)
+        plan = reports / "restart.json"
+        parties[0].run("restart", "plan", "--out", plan, *reports.glob("*.report.json"))
+        for bank in parties:
+            bank.run("restart", "sign", plan)
+        at_once(lambda bank: bank.run("restart", "finish", plan), parties)
+        return reports
 
     def verify_receipts(self):
         genesis = self.members[-1].folder / "genesis.json"

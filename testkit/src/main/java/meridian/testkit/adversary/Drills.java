@@ -49,6 +49,7 @@ public final class Drills {
                     (node, roster) -> new Skipper(roster.requireNode(node).name())),
             new Drill("overstay", "sign a result after its epoch ends", Overstayer::new),
             new Drill("withhold", "keep proposals, results and data back", Withholder::new),
+            new Drill("stonewall", "with f others: let the next batch be locked, and not finalized", Stonewaller::new),
             new Drill("flood", "send thousands of meaningless votes", Flooder::new),
             new Drill(
                     "smokescreen",
