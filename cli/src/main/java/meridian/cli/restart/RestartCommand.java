@@ -19,6 +19,7 @@ import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.consortium.OwnNodes;
 import meridian.cli.restart.RestartFiles.PlanFile;
+import meridian.client.store.EarlyFile;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
@@ -56,10 +57,21 @@ public final class RestartCommand extends CommandGroup {
             @Option(
                             names = "--abandon-branch",
                             description = "After a fork: set the bank's data aside, and report that it holds nothing.")
-                    boolean abandons)
+                    boolean abandons,
+            @Option(
+                            names = "--gateway-data",
+                            paramLabel = "DIR",
+                            description =
+                                    "Also present the certificates in this data folder, of a stopped gateway that runs elsewhere or in your own program.")
+                    @Nullable
+                    List<Path> gatewayData)
             throws IOException, InterruptedException {
         Cluster cluster = party.dir.open();
         List<OwnBank> banks = party.banks();
+        List<Path> otherGateways = Objects.requireNonNullElse(gatewayData, List.of());
+        for (Path data : otherGateways) {
+            if (EarlyFile.read(data).isEmpty()) throw new CommandFailure(data + " holds no gateway's certificates");
+        }
         requireStalled(cluster);
         DurableFiles.createFolder(out);
         Withdrawal.holdGateways(cluster, banks);
@@ -67,7 +79,7 @@ public final class RestartCommand extends CommandGroup {
             if (abandons) Withdrawal.abandonBranch(bank);
             PublicFiles.publish(
                     out.resolve(bank.name() + ".report.json"),
-                    Json.toBytes(party.files().toJson(Withdrawal.report(bank))));
+                    Json.toBytes(party.files().toJson(Withdrawal.report(bank, otherGateways))));
         }
     }
 

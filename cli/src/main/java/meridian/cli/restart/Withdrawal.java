@@ -16,6 +16,7 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnBank;
+import meridian.client.store.EarlyFile;
 import meridian.protocol.act.Act;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
@@ -53,13 +54,14 @@ final class Withdrawal {
         new Processes(cluster).stop(cluster.localGatewayProcesses());
     }
 
-    static Report.Signed report(OwnBank bank) throws IOException, InterruptedException {
+    /// @param otherGateways the data folders of gateways that the cluster does not list
+    static Report.Signed report(OwnBank bank, List<Path> otherGateways) throws IOException, InterruptedException {
         Path file = bank.folder().resolve(REPORT);
         if (Files.exists(file)) return reportOf(bank);
         var nodes = new ArrayList<StoppedNode>();
         try {
             for (Entry node : bank.nodes()) nodes.add(new StoppedNode(bank.cluster(), node));
-            Report held = salvaged(bank, nodes);
+            Report held = salvaged(bank, nodes, otherGateways);
             var offers = new ArrayList<Act.Restart.Seat>();
             for (StoppedNode node : nodes) {
                 boolean votes = bank.cluster().node(node.name()).kind() != ProcessKind.WATCHER;
@@ -86,13 +88,17 @@ final class Withdrawal {
     /// they could fetch that branch again.
     static void abandonBranch(OwnBank bank) throws IOException, InterruptedException {
         // The old voting keys must be destroyed, and not set aside with the rest.
-        report(bank);
+        report(bank, List.of());
         Cluster cluster = bank.cluster();
         new Processes(cluster).stop(bank.nodes());
         String suffix = ".abandoned-" + Instant.now().getEpochSecond();
         for (Entry node : bank.nodes()) setAside(cluster.dataOf(node), suffix);
-        for (Entry gateway : bank.gateways()) setAside(cluster.dataOf(gateway).resolve(bank.name()), suffix);
+        for (Entry gateway : bank.gateways()) setAside(dataOf(gateway, bank), suffix);
         forget(bank);
+    }
+
+    private static Path dataOf(Entry gateway, OwnBank bank) {
+        return bank.cluster().dataOf(gateway).resolve(bank.name());
     }
 
     private static void setAside(Path data, String suffix) throws IOException {
@@ -127,12 +133,14 @@ final class Withdrawal {
             DurableFiles.delete(bank.folder().resolve(file));
     }
 
-    /// The tail lives in the signing record, which goes with the old key.
-    private static Report salvaged(OwnBank bank, List<StoppedNode> nodes) throws IOException {
+    /// All above the block log lives in the signing record, which goes with the old key.
+    private static Report salvaged(OwnBank bank, List<StoppedNode> nodes, List<Path> otherGateways) throws IOException {
         Path file = bank.folder().resolve(SALVAGED);
         if (Files.exists(file)) return read(file).report();
         var salvage = new Salvage();
         for (StoppedNode node : nodes) salvage.add(node.replica());
+        for (Entry gateway : bank.gateways()) salvage.present(EarlyFile.read(dataOf(gateway, bank)));
+        for (Path data : otherGateways) salvage.present(EarlyFile.read(data));
         return keep(bank, file, salvage.report(bank.name(), 0, List.of())).report();
     }
 

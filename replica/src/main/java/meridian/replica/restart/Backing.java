@@ -15,11 +15,11 @@ import meridian.protocol.wire.Writer;
 /// What a bank can show for the blocks above its block log. An early certificate may rest on any of it, though no
 /// member knew the block to be final. None of it is known to be valid.
 ///
-/// @param votes its member's locks and newest finalization
+/// @param votes its member's held lock and newest finalization
 /// @param results the certificates that its gateways hold, and those on which its member decided
 /// @param headers join those to its blocks, where it lacks the batches
 /// @param trails lead from its member's lock to its tip
-/// @param blocks lie under any of these, and are not in the report's tail
+/// @param blocks are all that its member has stored, but for the report's tail
 public record Backing(
         List<Certificate<Vote>> votes,
         List<ResultCertificate> results,

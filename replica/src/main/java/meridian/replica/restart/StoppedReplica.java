@@ -63,7 +63,7 @@ public record StoppedReplica(
 
     /// Destroys the voting key, so that the node never again signs in the old epoch, and returns the next one.
     public PublicKey replaceVotingKey() {
-        return SigningRecord.create(platform.disk(), scheme, platform.random());
+        return SigningRecord.replace(platform, scheme);
     }
 
     /// The members that it holds proofs against, in whichever epoch.

@@ -1,9 +1,9 @@
 package meridian.testkit.adversary;
 
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
-import meridian.protocol.message.Peer;
 import meridian.protocol.vote.Vote;
 
 /// From the next block with a batch on, neither sends nor hears a FINALIZE. If f+1 members do so, that block gets an

@@ -29,6 +29,8 @@ import meridian.replica.restart.Salvage;
 import meridian.replica.restart.StoppedReplica;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.machine.Dice;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +151,13 @@ public final class Ceremony {
                 held.add(stopped);
                 return !node.isWatcher() && offers.add(new Act.Restart.Seat(node.name(), stopped.replaceVotingKey()));
             });
+        }
+        for (SimBank own : consortium.banks()) {
+            if (own.index() != bank.index()) continue;
+            for (SimGateway gateway : own.gateways()) {
+                held.present(gateway.storedCertificates());
+                if (!bank.suspended()) gateway.storedCertificates().forEach(stored -> presented.add(stored.commit()));
+            }
         }
         Report report = retold.apply(held.report(bank.name(), nowMillis, offers));
         return new Report.Signed(report, approval(report, bank).signature());
