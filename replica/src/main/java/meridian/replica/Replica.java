@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
@@ -13,6 +12,7 @@ import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.evidence.Records;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Lane;
@@ -59,7 +59,8 @@ public final class Replica implements Part {
         String name = config.name();
         follower = new Follower(platform, genesis, config.scheme(), name, config.follower(), config.openingBalances());
         catchup = new Catchup(platform, follower, config.identity(), new AboveCatchup());
-        ordering = new Ordering(platform, domain, name, config.ordering(), new BeneathOrdering());
+        ordering = new Ordering(
+                platform, domain, name, config.ordering(), follower.blocks().annals(), new BeneathOrdering());
         membership = new Membership(platform, domain, name, config.identity(), new Keys());
         accountability =
                 new Accountability(platform, genesis, config.scheme(), name, config.witness(), new AroundAudit());
@@ -152,9 +153,12 @@ public final class Replica implements Part {
                     new Standing(block.commit(), block.heads(), block.roster()),
                     block.block().header(),
                     Waste.of(block.block(), block.batchResults(), (int) enacted),
-                    () -> IntStream.range(0, block.block().batches().size())
-                            .mapToObj(block::batchProof)
-                            .toList());
+                    block::batchProofs);
+        }
+
+        @Override
+        public void speculated(ExecutedBlock block) {
+            ordering.speculated(block.commit(), block::batchProofs);
         }
 
         @Override
@@ -291,6 +295,11 @@ public final class Replica implements Part {
         public void withStored(Consumer<LongFunction<@Nullable StoredBlock>> reader) {
             follower.withBlocks(
                     store -> reader.accept(height -> store.block(height).orElse(null)));
+        }
+
+        @Override
+        public Records records() {
+            return ordering.records();
         }
 
         @Override

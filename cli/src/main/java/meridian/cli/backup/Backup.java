@@ -32,7 +32,7 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     private static final String LIST = "backup.txt";
     private static final String FORMAT = "meridian-node-backup/1 ";
     private static final List<String> FOLDERS =
-            List.of("snapshots", "block-index", "backfill", "blocks", "epochs", "evidence", "");
+            List.of("snapshots", "block-index", "backfill", "blocks", "epochs", "annals", "evidence", "");
 
     /// Release 1.0.0 left an empty file named `spare` in the folder of a node with no seat.
     private static final Set<String> OF_THIS_NODE_ALONE = Set.of(FolderLock.FILE_NAME, "spare");

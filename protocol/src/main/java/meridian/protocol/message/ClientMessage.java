@@ -23,7 +23,7 @@ import meridian.protocol.wire.Writer;
 public sealed interface ClientMessage extends Message {
     Variants<ClientMessage> VARIANTS = new Variants<ClientMessage>("client message")
             .with(1, Submit.class, in -> new Submit(Batch.read(in)))
-            .with(2, Subscribe.class, in -> new Subscribe(in.u64()))
+            .with(2, Subscribe.class, in -> new Subscribe(in.u64(), in.bool(), in.bool()))
             .with(3, Executed.class, Executed::read)
             .with(4, Certified.class, in -> new Certified(Certificate.readCommit(in)))
             .with(5, Epochs.class, in -> new Epochs(readHandovers(in)))
@@ -80,7 +80,14 @@ public sealed interface ClientMessage extends Message {
 
     /// Asks a member for its bank's [Executed] and for [Certified]. A gateway repeats it twice a second. A node
     /// that knows a later epoch than this one answers with [Epochs].
-    record Subscribe(long epoch) implements ClientMessage {
+    ///
+    /// A member's first statement on a block leaves at once. A later one waits a few milliseconds for another
+    /// frame, unless the gateway says that its callers are waiting for that kind.
+    record Subscribe(long epoch, boolean awaitsLocked, boolean awaitsCommits) implements ClientMessage {
+        public Subscribe(long epoch) {
+            this(epoch, true, true);
+        }
+
         @Override
         public Lane lane() {
             return Lane.VOTES;
@@ -88,7 +95,7 @@ public sealed interface ClientMessage extends Message {
 
         @Override
         public void write(Writer out) {
-            out.u64(epoch);
+            out.u64(epoch).bool(awaitsLocked).bool(awaitsCommits);
         }
     }
 

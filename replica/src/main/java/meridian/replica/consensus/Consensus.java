@@ -218,10 +218,11 @@ public final class Consensus {
     }
 
     /// A certified result implies that its block is final.
-    public void certified(Commit commit) {
+    public void certified(Certificate<Commit> certificate) {
+        Commit commit = certificate.statement();
         tree.certified(commit);
         proposals.values().forEach(own -> own.dropUpTo(commit.height() - BlockTree.MAX_DEPTH));
-        finalizer.reach(commit.block(), commit.height(), null);
+        finalizer.reach(commit.block(), commit.height(), certificate);
         voter.prune();
     }
 

@@ -38,7 +38,7 @@ final class Finalizer {
         return height;
     }
 
-    void reach(Hash block, long blockHeight, @Nullable Certificate<?> certificate) {
+    void reach(Hash block, long blockHeight, Certificate<?> certificate) {
         if (blockHeight <= height) return;
         target = block;
         ground = certificate;

@@ -67,7 +67,7 @@ public final class Reads implements Part {
         if (!(from instanceof Peer.Gateway gateway)) return;
         if (message instanceof Query query) {
             admit(gateway, query);
-        } else if (message instanceof ClientMessage.Subscribe(long epoch)
+        } else if (message instanceof ClientMessage.Subscribe(long epoch, var _, var _)
                 && epoch < follower.epochs().epoch()) {
             sendHandovers(gateway, epoch);
         }

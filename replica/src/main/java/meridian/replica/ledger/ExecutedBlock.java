@@ -1,6 +1,7 @@
 package meridian.replica.ledger;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.proof.BatchProof;
@@ -54,6 +55,12 @@ public record ExecutedBlock(
     /// What the gateway of the batch at this position is told.
     public BatchProof batchProof(int position) {
         return proven.batchProof(position);
+    }
+
+    public List<BatchProof> batchProofs() {
+        return IntStream.range(0, block().batches().size())
+                .mapToObj(this::batchProof)
+                .toList();
     }
 
     public Roster roster() {

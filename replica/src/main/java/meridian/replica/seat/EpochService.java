@@ -26,6 +26,7 @@ import meridian.protocol.proof.BatchProof;
 import meridian.protocol.stage.Stage;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Vote;
 import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
@@ -93,6 +94,7 @@ final class EpochService {
         stopwatch.enteredEpoch(seat.committee().size());
         Decision decided = guard.decided();
         signableBefore = decided == null ? 0 : decided.height();
+        feed.reach().seated(seat.epoch(), () -> guard.backedHeight(seat.epoch()));
         tellReach(standing.commit());
         tree = new BlockTree(node.batches(), standing.asRoot(), node.timing().millis(Span.FAR_BEHIND));
         consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, new Around());
@@ -171,6 +173,11 @@ final class EpochService {
         watch.heard(member, message, arrivedNanos);
     }
 
+    /// A bank holds this valid early certificate.
+    void presented(Certificate<Outcome> certificate) {
+        consensus.presented(certificate);
+    }
+
     /// A batch with a valid signature has arrived, from its bank or from a member.
     void arrived(Batch batch) {
         tree.supply(batch);
@@ -245,7 +252,7 @@ final class EpochService {
         tellReach(commit);
         if (hasDecided(commit)) {
             certifier.sign(commit, signed -> {
-                feed.push(signed, results);
+                feed.committed(signed, results);
                 stopwatch.committed(seat.index(), commit.height(), seat.now());
                 if (commit.endsEpoch()) seat.post(() -> ending.signed().accept(standing));
             });
@@ -253,8 +260,9 @@ final class EpochService {
     }
 
     private void tellReach(Commit executed) {
-        if (executed.epoch() == seat.epoch() && executed.endsEpoch()) feed.reached(seat.epoch() + 1, executed.height());
-        else if (executed.height() >= signableBefore) feed.reached(seat.epoch(), executed.height());
+        if (executed.epoch() == seat.epoch() && executed.endsEpoch())
+            feed.reach().executed(seat.epoch() + 1, executed.height());
+        else if (executed.height() >= signableBefore) feed.reach().executed(seat.epoch(), executed.height());
     }
 
     private void gathered(Certificate<Commit> certificate) {
@@ -266,7 +274,7 @@ final class EpochService {
     void certified(Certificate<Commit> certificate) {
         Commit commit = certificate.statement();
         if (commit.epoch() != seat.epoch() || !certifier.advance(certificate)) return;
-        consensus.certified(commit);
+        consensus.certified(certificate);
         stopwatch.certified(commit.height(), seat.now());
         // A gateway sends on as soon as it has a certificate. If the pool waited for this node's own execution, it
         // would overflow while that lags, and as leader this node would starve the largest banks.

@@ -15,6 +15,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.evidence.Records;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
@@ -26,6 +27,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.replica.liveness.Waste;
@@ -39,6 +41,7 @@ import meridian.replica.port.Platform;
 import meridian.replica.signing.Fence;
 import meridian.replica.signing.Journal;
 import meridian.replica.signing.SigningGuard;
+import meridian.replica.storage.Annals;
 import meridian.replica.timing.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,7 @@ public final class Ordering implements Part {
     private final Intake intake;
     private final Router router;
     private final ActDesk actDesk;
+    private final PresentedDesk presentedDesk;
     private final ResultFeed feed;
     private final NodeState node;
     private final Succession succession = new Succession();
@@ -69,20 +73,25 @@ public final class Ordering implements Part {
     private boolean halted;
     private boolean diverged;
     private boolean isAside;
-    private @Nullable EpochService service;
+    private volatile @Nullable EpochService service;
     private volatile boolean isStrained;
     private volatile OrderingReport report = OrderingReport.STARTING;
     private volatile @Nullable SigningGuard keyHolder;
 
     public Ordering(
-            Platform platform, SigningDomain domain, String self, OrderingSettings settings, Execution execution) {
+            Platform platform,
+            SigningDomain domain,
+            String self,
+            OrderingSettings settings,
+            Annals annals,
+            Execution execution) {
         this.platform = platform;
         this.self = self;
         this.execution = execution;
         loop = platform.loop("ordering");
         var forgeries = new ForgeryCounter(domain.scheme());
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
-        journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes());
+        journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes(), annals);
         fence = new Fence(platform, loop, domain, self, journal, settings.timing(), this::reconsiderSeat);
         var arrivals = new Arrivals(loop, this::admitChecked, () -> loop.post(this::advance));
         node = NodeState.of(settings.timing(), arrivals);
@@ -92,6 +101,7 @@ public final class Ordering implements Part {
         router = new Router(platform.network(), execution, forgeries, intake::mute);
         feed = new ResultFeed(platform.loop("results"), platform.network());
         actDesk = new ActDesk(loop, platform.loop("acts"), node.acts(), execution);
+        presentedDesk = new PresentedDesk(platform.loop("acts"), domain);
     }
 
     @Override
@@ -110,10 +120,16 @@ public final class Ordering implements Part {
             case ClientMessage.Inquiry inquiry
             when from instanceof Peer.Gateway gateway ->
                 intake.inquire(gateway, inquiry, answer -> platform.network().send(gateway, answer));
+            case ClientMessage.Present(var early) when from instanceof Peer.Gateway gateway -> present(gateway, early);
             case ClientMessage other when from instanceof Peer.Gateway gateway -> feed.receive(gateway, other);
             case ConsensusMessage consensus when from instanceof Peer.Node peer -> intake.receive(peer, consensus);
             default -> {}
         }
+    }
+
+    private void present(Peer.Gateway from, Certificate<Outcome> early) {
+        EpochService to = service;
+        if (to != null) presentedDesk.offer(from.bank(), early, to.seat(), to::presented);
     }
 
     @Override
@@ -130,12 +146,18 @@ public final class Ordering implements Part {
     public void restored(Standing next) {
         loop.post(() -> {
             succession.needsLog(next.height());
+            journal.restored(next.commit().block());
             follow(next);
             showLastCommit();
             if (service != null
                     && service.seat().epoch() == next.roster().committee().epoch()) service.restored(next);
             reconsiderSeat();
         });
+    }
+
+    /// The result of a block that this member backs and that is not final. It goes straight to the banks' loop.
+    public void speculated(Commit result, Supplier<List<BatchProof>> results) {
+        feed.speculated(result, results);
     }
 
     public void executed(Standing next, BlockHeader block, Waste waste, Supplier<List<BatchProof>> results) {
@@ -210,6 +232,11 @@ public final class Ordering implements Part {
     /// Whether a member's work waits long in its own queues.
     public boolean isStrained() {
         return isStrained;
+    }
+
+    /// What a fork can be traced through here, with a seat or without.
+    public Records records() {
+        return journal;
     }
 
     /// At most a tenth of a second old.
@@ -323,14 +350,15 @@ public final class Ordering implements Part {
         // Once the epoch has a certified block, no view can start from the block before it.
         Hash blockBefore =
                 from.height() == committee.firstHeight() - 1 ? from.commit().block() : Hash.ZERO;
-        if (!guard.enter(committee, index, blockBefore)) return;
+        Seat seat = seatIn(committee);
+        if (!guard.enter(committee, index, blockBefore, warrant -> feed.warranted(seat, warrant))) return;
         if (handover != null) guard.holdHandover(handover);
         succession.needsLog(committee.firstHeight() - 1);
         LOG.log(Level.INFO, "takes seat " + index + " of epoch " + committee.epoch() + " at height " + from.height());
         router.sightings().saw(committee, guard.lock());
         router.sightings().saw(committee, certificate);
         var ending = new EpochService.Ending(this::proposeAhead, this::certified);
-        var next = new EpochService(seatIn(committee), guard, node, execution, feed, from, ending);
+        var next = new EpochService(seat, guard, node, execution, feed, from, ending);
         service = next;
         next.standAside(isAside);
         if (certificate != null) next.certified(certificate);

@@ -2,9 +2,8 @@ package meridian.replica.seat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import meridian.protocol.committee.Peer;
@@ -15,33 +14,47 @@ import meridian.protocol.port.Network;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
+import meridian.replica.signing.Warrant;
 import org.jspecify.annotations.Nullable;
 
-/// Sends each bank's gateways this member's COMMITs with the results of their batches, on a loop of its own so that
-/// thirty sends never delay a vote. The methods may be called from any thread.
+/// Sends each bank's gateways this member's OUTCOMEs and COMMITs with the results of their batches, on a loop of its
+/// own so that thirty sends never delay a vote. An OUTCOME is signed here, as soon as execution has brought a block's
+/// result and the journal its [Warrant]. The methods may be called from any thread.
 final class ResultFeed {
-    static final int MAX_GATEWAYS_PER_BANK = 4;
-    private static final long SUBSCRIPTION_NANOS = Duration.ofSeconds(10).toNanos();
     private static final int WAITING_BYTES_PER_BANK = 16 << 10;
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
     private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
 
-    private record Reach(long epoch, long height) {}
+    /// More blocks than are ever executed ahead of finality.
+    private static final int MAX_OPEN_HEIGHTS = 128;
+
+    private record Unused(Seat seat, Warrant warrant) {}
+
+    /// What has come for one height that has no COMMIT of this member yet.
+    private static final class Open {
+        final List<Unused> warrants = new ArrayList<>(2);
+
+        @Nullable
+        Delivery delivery;
+    }
 
     private final Loop loop;
     private final Network network;
     private final Switchboard switchboard;
     private final Mailbox<Integer> subscriptions;
-    private final Map<Integer, LinkedHashMap<Peer.Gateway, Long>> subscribedNanos = new TreeMap<>();
+    private final Subscribers subscribers;
+    private final Reach reach = new Reach();
+    private final NavigableMap<Long, Open> open = new TreeMap<>();
     private volatile @Nullable Certificate<Commit> latest;
-    private volatile @Nullable Reach reach;
     private long announcedHeight;
 
     ResultFeed(Loop loop, Network network) {
         this.loop = loop;
         this.network = network;
         subscriptions = new Mailbox<>(loop, WAITING_BYTES_PER_BANK, MAX_WAIT);
+        subscribers = new Subscribers(loop, network);
         switchboard = new Switchboard(loop::nanoTime, network);
     }
 
@@ -51,8 +64,8 @@ final class ResultFeed {
 
     void receive(Peer.Gateway from, ClientMessage message) {
         switch (message) {
-            case ClientMessage.Subscribe _ -> {
-                subscribe(from);
+            case ClientMessage.Subscribe wishes -> {
+                subscriptions.post(from.bank(), 0, () -> subscribers.renew(from, wishes));
                 switchboard.subscribed(from);
             }
             case ClientMessage.Poll(long number) -> poll(from, number);
@@ -65,36 +78,63 @@ final class ResultFeed {
         switchboard.disconnected(gateway);
     }
 
-    private void subscribe(Peer.Gateway gateway) {
-        subscriptions.post(gateway.bank(), 0, () -> {
-            var ofBank = subscribedNanos.computeIfAbsent(gateway.bank(), _ -> new LinkedHashMap<>());
-            ofBank.putLast(gateway, loop.nanoTime());
-            if (ofBank.size() > MAX_GATEWAYS_PER_BANK) ofBank.pollFirstEntry();
-        });
-    }
-
-    /// What polls are told from now on: see [ClientMessage.Polled]. It must be raised before a result is signed.
-    void reached(long epoch, long height) {
-        reach = new Reach(epoch, height);
+    Reach reach() {
+        return reach;
     }
 
     /// Answers on the caller's thread, so that no read waits for a loop and no poll takes a loop's time.
     private void poll(Peer.Gateway gateway, long number) {
-        Reach now = reach;
-        if (now != null) network.send(gateway, new ClientMessage.Polled(number, now.epoch, now.height));
+        ClientMessage.Polled answer = reach.answer(number);
+        if (answer != null) network.send(gateway, answer);
     }
 
-    void push(Signed<Commit> commit, Supplier<List<BatchProof>> results) {
+    /// The result of a block that is not final.
+    void speculated(Commit result, Supplier<List<BatchProof>> proofs) {
         loop.post(() -> {
-            var byBank = new TreeMap<Integer, List<BatchProof>>();
-            for (BatchProof proof : results.get()) {
-                byBank.computeIfAbsent(proof.result().bank(), _ -> new ArrayList<>())
-                        .add(proof);
-            }
-            byBank.forEach((bank, proofs) -> {
-                var gateways = subscribedNanos.get(bank);
-                if (gateways != null) network.broadcast(gateways.keySet(), new ClientMessage.Executed(commit, proofs));
-            });
+            Open height = openAt(result.height());
+            height.delivery = new Delivery(result, proofs.get());
+            vouch(height);
+        });
+    }
+
+    /// It lapses when the seat is left.
+    void warranted(Seat seat, Warrant warrant) {
+        loop.post(() -> {
+            Open height = openAt(warrant.height());
+            height.warrants.removeIf(older -> older.warrant.grade() == warrant.grade());
+            height.warrants.add(new Unused(seat, warrant));
+            vouch(height);
+        });
+    }
+
+    private Open openAt(long height) {
+        if (open.size() > MAX_OPEN_HEIGHTS) open.pollFirstEntry();
+        return open.computeIfAbsent(height, _ -> new Open());
+    }
+
+    /// A warrant that does not fit is kept, since execution may be about to undo a rival of its block.
+    private void vouch(Open height) {
+        Delivery delivery = height.delivery;
+        if (delivery == null || !delivery.concernsAny(subscribers)) return;
+        for (var unused = height.warrants.iterator(); unused.hasNext(); ) {
+            Unused next = unused.next();
+            Signed<Outcome> signed = next.seat.isLeft() ? null : next.warrant.sign(delivery.result());
+            if (signed == null) continue;
+            unused.remove();
+            reach.vouches(delivery.result().epoch(), delivery.result().height());
+            delivery.send(signed, subscribers);
+        }
+    }
+
+    void committed(Signed<Commit> signed, Supplier<List<BatchProof>> proofs) {
+        loop.post(() -> {
+            Commit result = signed.statement();
+            Open height = open.get(result.height());
+            open.headMap(result.height(), true).clear();
+            Delivery begun = height == null ? null : height.delivery;
+            Delivery delivery =
+                    begun != null && begun.result().equals(result) ? begun : new Delivery(result, proofs.get());
+            delivery.send(signed, subscribers);
         });
     }
 
@@ -105,13 +145,9 @@ final class ResultFeed {
 
     private void announce() {
         Certificate<Commit> certificate = latest;
-        var gateways = new ArrayList<Peer.Gateway>();
-        for (var ofBank : subscribedNanos.values()) {
-            ofBank.values().removeIf(since -> loop.nanoTime() - since > SUBSCRIPTION_NANOS);
-            gateways.addAll(ofBank.keySet());
-        }
+        subscribers.expire();
         if (certificate == null || certificate.statement().height() == announcedHeight) return;
         announcedHeight = certificate.statement().height();
-        network.broadcast(gateways, new ClientMessage.Certified(certificate));
+        network.broadcast(subscribers.gateways(), new ClientMessage.Certified(certificate));
     }
 }

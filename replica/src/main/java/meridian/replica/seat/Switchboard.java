@@ -69,7 +69,7 @@ final class Switchboard {
     private Bank heard(Peer.Gateway gateway, boolean isWriter) {
         Bank bank = bankOf(gateway);
         bank.gateways.putLast(gateway, new Presence(clock.getAsLong(), isWriter));
-        if (bank.gateways.size() > ResultFeed.MAX_GATEWAYS_PER_BANK) bank.gateways.pollFirstEntry();
+        if (bank.gateways.size() > Subscribers.MAX_PER_BANK) bank.gateways.pollFirstEntry();
         return bank;
     }
 

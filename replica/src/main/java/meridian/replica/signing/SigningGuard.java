@@ -89,10 +89,6 @@ public final class SigningGuard {
         return true;
     }
 
-    public boolean enter(Committee committee, int ownSeat, Hash blockBefore) {
-        return enter(committee, ownSeat, blockBefore, _ -> {});
-    }
-
     /// Rule 8: keeps the certificate that opened this epoch in the record, from the key's first sync in it. The key
     /// signs no COMMIT until [#logged] has reached it.
     public void holdHandover(Certificate<Commit> handover) {

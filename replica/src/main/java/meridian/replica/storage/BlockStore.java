@@ -29,6 +29,7 @@ public final class BlockStore {
     private final Loop loop;
     private final StorageSettings settings;
     private final LongConsumer onDurable;
+    private final Annals annals;
     private final List<Runnable> appendListeners = new ArrayList<>();
     private SealedHeights sealed = SealedHeights.NONE;
     private @Nullable BlockLog log;
@@ -48,10 +49,16 @@ public final class BlockStore {
         this.loop = new DiskLoop(platform, "storage");
         this.settings = settings;
         this.onDurable = onDurable;
+        this.annals = new Annals(platform.disk(), platform.random());
     }
 
     public Loop loop() {
         return loop;
+    }
+
+    /// Any thread.
+    public Annals annals() {
+        return annals;
     }
 
     public Holdings holdings() {
@@ -124,6 +131,7 @@ public final class BlockStore {
     /// Stores the chain's next certified blocks, after the handovers that lead to them.
     public void append(EpochChain epochs, List<StoredBlock> blocks) {
         learn(epochs);
+        annals.keepOpenings(blocks);
         for (StoredBlock block : blocks) {
             log().append(block.encoded());
             noteCertificate(block);
@@ -151,6 +159,7 @@ public final class BlockStore {
 
     /// Stores old blocks that were missing, durably.
     public void backfill(List<StoredBlock> blocks) {
+        annals.keepOpenings(blocks);
         for (StoredBlock block : blocks) log().backfill(block.encoded());
         log().sync();
         publish();

@@ -1,0 +1,76 @@
+package meridian.replica.seat;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage.Executed;
+import meridian.protocol.message.ClientMessage.Subscribe;
+import meridian.protocol.port.Loop;
+import meridian.protocol.port.Network;
+
+/// The gateways that want this member's results, by bank. Confined to the results loop.
+final class Subscribers {
+    static final int MAX_PER_BANK = 4;
+    private static final long SUBSCRIPTION_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /// A statement waits for a frame between one and two of these. A busy bank's next batch comes sooner.
+    private static final long LINGER_NANOS = Duration.ofMillis(8).toNanos();
+
+    private final Loop loop;
+    private final Network network;
+    private final Map<Integer, LinkedHashMap<Peer.Gateway, Subscriber>> byBank = new TreeMap<>();
+    private boolean isFlushPlanned;
+
+    Subscribers(Loop loop, Network network) {
+        this.loop = loop;
+        this.network = network;
+    }
+
+    void renew(Peer.Gateway gateway, Subscribe wishes) {
+        var ofBank = byBank.computeIfAbsent(gateway.bank(), _ -> new LinkedHashMap<>());
+        Subscriber known = ofBank.get(gateway);
+        Subscriber subscriber = known == null ? new Subscriber(gateway, network, wishes) : known;
+        subscriber.renew(wishes, loop.nanoTime());
+        ofBank.putLast(gateway, subscriber);
+        if (ofBank.size() > MAX_PER_BANK) ofBank.pollFirstEntry();
+    }
+
+    void expire() {
+        byBank.values()
+                .forEach(ofBank ->
+                        ofBank.values().removeIf(each -> loop.nanoTime() - each.renewedNanos() > SUBSCRIPTION_NANOS));
+    }
+
+    Collection<Subscriber> of(int bank) {
+        var ofBank = byBank.get(bank);
+        return ofBank == null ? List.of() : ofBank.values();
+    }
+
+    List<Peer.Gateway> gateways() {
+        return byBank.values().stream()
+                .flatMap(ofBank -> ofBank.keySet().stream())
+                .toList();
+    }
+
+    void push(Subscriber to, Executed.Push push) {
+        if (to.add(push, loop.nanoTime())) planFlush();
+    }
+
+    private void planFlush() {
+        if (isFlushPlanned) return;
+        isFlushPlanned = true;
+        loop.after(LINGER_NANOS, () -> {
+            isFlushPlanned = false;
+            long sinceNanos = loop.nanoTime() - LINGER_NANOS;
+            for (var ofBank : byBank.values()) {
+                for (Subscriber each : ofBank.values()) {
+                    if (each.flushIfSince(sinceNanos)) planFlush();
+                }
+            }
+        });
+    }
+}
