@@ -77,6 +77,9 @@ public final class NodeProcess implements AutoCloseable {
                 TlsNetwork.forNode(threads, genesis.hash(), settings.name(), identity, known.roster(), listen));
 
         var platform = resources.add(new ThreadPlatform(network, disk, onStop));
+        // These two do little but read and write small frames, and a hand-off would cost as much again.
+        platform.host("ordering", threads.votes());
+        platform.host("results", threads.gateways());
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());

@@ -1,5 +1,7 @@
 package meridian.node.platform;
 
+import meridian.transport.loop.SocketThread;
+import meridian.transport.loop.RunningLoop;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -15,9 +17,9 @@ import meridian.transport.loop.ThreadLoop;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
 
-/// The production platform: a thread for each loop, and one pool for parallel work.
+/// The production platform: a thread for each loop, which may be that of its sockets, and one pool for parallel work.
 public final class ThreadPlatform implements Platform, AutoCloseable {
-    private final Map<String, ThreadLoop> loops = new ConcurrentHashMap<>();
+    private final Map<String, RunningLoop> loops = new ConcurrentHashMap<>();
     private final RandomGenerator random = new SecureRandom();
     private final Network network;
     private final Disk disk;
@@ -37,8 +39,13 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         return loops.computeIfAbsent(name, _ -> new ThreadLoop(name, this::failed));
     }
 
+    /// Has the loop with this name run on a socket thread. It must come before the loop's first use.
+    public void host(String name, SocketThread thread) {
+        loops.put(name, thread.newLoop(name, failure -> failed(Thread.currentThread(), failure)));
+    }
+
     /// The loops so far, by name.
-    public Map<String, ThreadLoop> loops() {
+    public Map<String, RunningLoop> loops() {
         return Map.copyOf(loops);
     }
 
@@ -65,7 +72,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
 
     @Override
     public void stop(String cause) {
-        loops.values().forEach(ThreadLoop::stop);
+        loops.values().forEach(RunningLoop::stop);
         onStop.accept(cause);
     }
 
@@ -78,7 +85,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
 
     @Override
     public void close() {
-        loops.values().forEach(ThreadLoop::stop);
-        loops.values().forEach(ThreadLoop::close);
+        loops.values().forEach(RunningLoop::stop);
+        loops.values().forEach(RunningLoop::close);
     }
 }

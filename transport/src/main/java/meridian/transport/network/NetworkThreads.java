@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// The I/O threads of a process, which any number of networks may share. Receivers check signatures on them, so each
 /// lane has its own, and so have gateways, watchers and strangers: a vote waits for none of those.
 public final class NetworkThreads implements AutoCloseable {
-    private final IoThreads votes;
-    private final IoThreads gateways;
+    private final SocketThread votes;
+    private final SocketThread gateways;
     private final IoThreads data;
     private final IoThreads bulk;
     private final IoThreads queries;
@@ -25,10 +25,10 @@ public final class NetworkThreads implements AutoCloseable {
         this(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2));
     }
 
-    /// @param width the number of threads for votes; the data lane gets twice as many
+    /// @param width the number of threads for questions, and for watchers. The data lane gets twice as many
     public NetworkThreads(int width) {
-        votes = new IoThreads("io-votes", width);
-        gateways = new IoThreads("io-gateways", width);
+        votes = new SocketThread("io-votes");
+        gateways = new SocketThread("io-gateways");
         data = new IoThreads("io-data", 2 * width);
         bulk = new IoThreads("io-bulk", 1);
         queries = new IoThreads("io-queries", width);
@@ -54,6 +54,16 @@ public final class NetworkThreads implements AutoCloseable {
         return new NetworkThreads(this, thread.eventLoop());
     }
 
+    /// The thread of the votes lanes between nodes.
+    public SocketThread votes() {
+        return votes;
+    }
+
+    /// The thread of the gateways' votes lanes, which carry their results.
+    public SocketThread gateways() {
+        return gateways;
+    }
+
     SharedConnections sharedOn(EventLoop thread) {
         return thread.equals(urgent) ? onUrgent : new SharedConnections();
     }
@@ -61,7 +71,7 @@ public final class NetworkThreads implements AutoCloseable {
     EventLoop next(Lane lane, boolean toGateway) {
         if (urgent != null && (lane == Lane.VOTES || lane == Lane.DATA)) return urgent;
         return switch (lane) {
-            case VOTES -> (toGateway ? gateways : votes).next();
+            case VOTES -> (toGateway ? gateways : votes).eventLoop();
             case DATA -> data.next();
             case BULK -> bulk.next();
             case QUERIES -> queries.next();
@@ -79,6 +89,8 @@ public final class NetworkThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(lobby, gateways, votes, data, bulk, queries, watchers).forEach(IoThreads::close);
+        List.of(lobby, data, bulk, queries, watchers).forEach(IoThreads::close);
+        gateways.close();
+        votes.close();
     }
 }
