@@ -18,6 +18,9 @@ final class BatchPace {
     /// The quickest time rises by 10 ms a second, or a longer path, such as to a new leader, would be a delay for good.
     private static final int FORGETTING_DIVISOR = 100;
 
+    /// Timers go by another clock, so one may fire just before the tick that it was set for.
+    private static final long EARLY_TIMER_NANOS = 100_000;
+
     private final long leastNanos;
     private long quickestNanos = Long.MAX_VALUE;
     private long medianDelayNanos;
@@ -35,12 +38,13 @@ final class BatchPace {
         return leastNanos == 0 ? 0 : Math.max(leastNanos, Math.max(medianDelayNanos / 2, farBehindNanos));
     }
 
-    /// The interval made to end on a tick of the wall clock, if there are ticks. They stand in for the least interval.
-    long untilTick(long intervalNanos, Duration tick, long wallMillis) {
-        long tickMillis = tick.toMillis();
-        if (tickMillis == 0) return intervalNanos;
-        long earliestMillis = wallMillis + (intervalNanos - leastNanos) / 1_000_000;
-        return ((earliestMillis / tickMillis + 1) * tickMillis - wallMillis) * 1_000_000;
+    /// The interval made to end on a tick of the wall clock, so that gateways sign together and share their packets. A
+    /// tick stands in for the least interval, and is as long unless one is given.
+    long untilTick(long intervalNanos, Duration tick, long wallNanos) {
+        long tickNanos = tick.isZero() ? leastNanos : tick.toNanos();
+        if (tickNanos == 0) return intervalNanos;
+        long earliestNanos = wallNanos + intervalNanos - leastNanos + EARLY_TIMER_NANOS;
+        return (earliestNanos / tickNanos + 1) * tickNanos - wallNanos;
     }
 
     void certifiedAfter(long tookNanos, long sinceLastNanos) {

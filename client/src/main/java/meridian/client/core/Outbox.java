@@ -163,7 +163,7 @@ final class Outbox {
             queued.remove();
             queuedOperations -= next.count();
             long intervalNanos =
-                    pace.untilTick(pace.intervalNanos(oldestAgeNanos()), settings.batchTick(), loop.wallMillis());
+                    pace.untilTick(pace.intervalNanos(oldestAgeNanos()), settings.batchTick(), loop.wallNanos());
             nextSigningNanos = loop.nanoTime() + intervalNanos;
             sign(next);
             if (intervalNanos > 0) planFlush(intervalNanos);

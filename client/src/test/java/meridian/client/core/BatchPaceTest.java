@@ -37,10 +37,10 @@ class BatchPaceTest {
     @Test
     void gatewaysWithATickSignTogetherWheneverEachSignedLast() {
         Duration tick = Duration.ofMillis(20);
-        assertEquals(20 * MILLI, pace.untilTick(6 * MILLI, tick, 1000));
-        assertEquals(3 * MILLI, pace.untilTick(6 * MILLI, tick, 1017));
-        assertEquals(99 * MILLI, pace.untilTick(100 * MILLI, tick, 1001));
-        assertEquals(6 * MILLI, pace.untilTick(6 * MILLI, Duration.ZERO, 1017));
+        assertEquals(20 * MILLI, pace.untilTick(6 * MILLI, tick, 1000 * MILLI));
+        assertEquals(3 * MILLI, pace.untilTick(6 * MILLI, tick, 1017 * MILLI));
+        assertEquals(99 * MILLI, pace.untilTick(100 * MILLI, tick, 1001 * MILLI));
+        assertEquals(3 * MILLI, pace.untilTick(6 * MILLI, Duration.ZERO, 1017 * MILLI));
     }
 
     private void certify(int batches, long millis) {

@@ -16,6 +16,11 @@ public interface Loop {
     /// May be wrong and may jump, so it may affect speed but never safety.
     long wallMillis();
 
+    /// The same clock, as finely as the loop can read it.
+    default long wallNanos() {
+        return wallMillis() * 1_000_000;
+    }
+
     default void after(Duration delay, Runnable task) {
         after(delay.toNanos(), task);
     }

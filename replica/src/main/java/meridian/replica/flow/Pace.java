@@ -49,6 +49,11 @@ public final class Pace {
                 : Math.clamp(delayNanos / BLOCKS_PER_DELAY, leastNanos, timing.nanos(Span.MAX_BLOCK_INTERVAL));
     }
 
+    /// Whether the last block was as large as a block may be, so that more is probably waiting.
+    public boolean lastWasFull() {
+        return lastWasFull;
+    }
+
     public int windowBytes() {
         return (int) windowBytes;
     }

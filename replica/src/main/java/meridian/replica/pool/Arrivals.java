@@ -1,5 +1,6 @@
 package meridian.replica.pool;
 
+import meridian.replica.timing.Timing;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,6 +24,8 @@ public final class Arrivals {
         }
     }
 
+    private final Loop loop;
+    private final Cadence cadence;
     private final Mailbox<Integer> mailbox;
     private final AtomicBoolean awaited = new AtomicBoolean();
     private final Consumer<Pooled> admit;
@@ -31,7 +34,9 @@ public final class Arrivals {
 
     /// @param admit takes each batch, on the ordering loop
     /// @param wake is called on any thread, and must lead to [#collect]
-    public Arrivals(Loop loop, Consumer<Pooled> admit, Runnable wake) {
+    public Arrivals(Loop loop, Timing timing, Consumer<Pooled> admit, Runnable wake) {
+        this.loop = loop;
+        this.cadence = new Cadence(timing, loop.nanoTime());
         this.mailbox = new Mailbox<>(loop, MAX_BYTES_PER_BANK, MAX_WAIT);
         this.admit = admit;
         this.wake = wake;
@@ -40,7 +45,17 @@ public final class Arrivals {
     /// Safe on any thread.
     public void add(Pooled pooled) {
         Batch batch = pooled.batch();
-        if (mailbox.add(batch.bank(), batch.sizeBytes(), () -> admit.accept(pooled))) wakeIfAwaited();
+        long checkedNanos = loop.nanoTime();
+        Runnable collected = () -> {
+            cadence.arrived(checkedNanos);
+            admit.accept(pooled);
+        };
+        if (mailbox.add(batch.bank(), batch.sizeBytes(), collected)) wakeIfAwaited();
+    }
+
+    /// Of the batches that have been collected.
+    public Cadence cadence() {
+        return cadence;
     }
 
     /// Runs the task on the ordering loop, after this bank's batches so far. Safe on any thread.

@@ -93,7 +93,7 @@ public final class Ordering implements Part {
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes(), annals);
         fence = new Fence(platform, loop, domain, self, journal, settings.timing(), this::reconsiderSeat);
-        var arrivals = new Arrivals(loop, this::admitChecked, () -> loop.post(this::advance));
+        var arrivals = new Arrivals(loop, settings.timing(), this::admitChecked, () -> loop.post(this::advance));
         node = NodeState.of(settings.timing(), arrivals);
         batches = node.batches();
         checks = new BatchChecks(platform, domain, arrivals);

@@ -87,9 +87,14 @@ final class Proposer {
     /// Proposes as soon as the block interval allows, if it is this node's turn and there is anything to propose.
     void wake() {
         if (scheduled) return;
-        long waitNanos = turnView == consensus.view() ? proposedNanos + pace.intervalNanos() - seat.now() : 0;
+        long waitNanos = turnView == consensus.view() ? dueNanos() - seat.now() : 0;
         if (waitNanos > 0) proposeAfter(waitNanos);
         else propose();
+    }
+
+    private long dueNanos() {
+        if (pace.lastWasFull()) return proposedNanos + pace.intervalNanos();
+        return node.arrivals().cadence().nextBlockNanos(proposedNanos, pace.intervalNanos(), seat.now());
     }
 
     private void proposeAfter(long delayNanos) {
@@ -121,7 +126,7 @@ final class Proposer {
             if (isIdle) node.arrivals().awaitNext();
             return;
         }
-        long waitNanos = isIdle ? pace.resume(nowNanos) : 0;
+        long waitNanos = isIdle && !node.arrivals().cadence().isSteady(nowNanos) ? pace.resume(nowNanos) : 0;
         isIdle = false;
         if (waitNanos > 0) {
             proposeAfter(waitNanos);

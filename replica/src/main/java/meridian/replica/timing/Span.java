@@ -9,6 +9,8 @@ public enum Span {
     BLOCK_INTERVAL(4),
     /// The most to which load stretches that.
     MAX_BLOCK_INTERVAL(100),
+    /// The tick on which busy gateways sign. While their batches come in bursts, a block follows each.
+    BATCH_TICK(6),
     /// The time between empty blocks when nothing waits.
     IDLE_INTERVAL(200),
     /// How much longer than the network needs a backlog may make blocks take.

@@ -1,9 +1,26 @@
 package meridian.transport.loop;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import meridian.protocol.port.Loop;
 
 /// A loop on a real thread, as its owner sees it.
 public interface RunningLoop extends Loop, AutoCloseable {
+    @Override
+    default long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    default long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    default long wallNanos() {
+        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+    }
+
     /// The time spent in tasks so far. Its rate of growth says how close the loop is to saturation.
     long busyNanos();
 

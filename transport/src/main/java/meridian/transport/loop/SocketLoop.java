@@ -55,16 +55,6 @@ public final class SocketLoop implements RunningLoop {
     }
 
     @Override
-    public long nanoTime() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public long wallMillis() {
-        return System.currentTimeMillis();
-    }
-
-    @Override
     public long busyNanos() {
         return busyNanos.get();
     }

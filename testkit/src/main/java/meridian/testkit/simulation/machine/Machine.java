@@ -71,7 +71,11 @@ public final class Machine {
     }
 
     long wallMillis() {
-        return START_MILLIS + scheduler.nowNanos() / 1_000_000 + clockErrorMillis;
+        return wallNanos() / 1_000_000;
+    }
+
+    long wallNanos() {
+        return (START_MILLIS + clockErrorMillis) * 1_000_000 + scheduler.nowNanos();
     }
 
     long taskNanos() {

@@ -43,6 +43,11 @@ final class SimLoop implements Loop {
         return process.machine().wallMillis();
     }
 
+    @Override
+    public long wallNanos() {
+        return process.machine().wallNanos();
+    }
+
     /// Takes a task that lasts this long.
     void holdUp(long nanos) {
         post(() -> busyUntilNanos = scheduler.nowNanos() + nanos);
