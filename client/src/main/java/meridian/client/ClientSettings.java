@@ -10,7 +10,8 @@ import meridian.protocol.chain.Limits;
 /// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once.
 ///     It stretches up to threefold while the ledger is slow
 /// @param batchTick the time between the moments of the wall clock at which a busy gateway signs, or zero for the
-///     batch interval. Gateways with the same tick sign together, so their batches share a block and wake each node once
+///     batch interval. Gateways with the same tick sign together, so their batches share a block and wake each node
+/// once
 /// @param windowBatches how many batches may be signed and not yet certified
 /// @param maxQueuedOperations beyond this many waiting for the window or the index, writes are refused as overloaded
 /// @param resendAfter when no batch has been certified for this long, send them all again and ask what became of them

@@ -1,7 +1,5 @@
 package meridian.node.platform;
 
-import meridian.transport.loop.SocketThread;
-import meridian.transport.loop.RunningLoop;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -13,6 +11,8 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
+import meridian.transport.loop.RunningLoop;
+import meridian.transport.loop.SocketThread;
 import meridian.transport.loop.ThreadLoop;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;

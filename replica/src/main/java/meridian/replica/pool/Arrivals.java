@@ -1,6 +1,5 @@
 package meridian.replica.pool;
 
-import meridian.replica.timing.Timing;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -9,6 +8,7 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.flow.Mailbox;
 import meridian.protocol.port.Loop;
+import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// Checked batches on their way from the network's threads to the pool. Waking the ordering loop costs more than

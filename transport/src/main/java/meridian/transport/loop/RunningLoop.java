@@ -1,7 +1,7 @@
 package meridian.transport.loop;
 
-import java.time.temporal.ChronoUnit;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import meridian.protocol.port.Loop;
 
 /// A loop on a real thread, as its owner sees it.
