@@ -44,6 +44,15 @@ final class Callers {
         stages.add(count, submission.calledNanos(), sealedNanos, signedNanos, loop.nanoTime());
     }
 
+    /// The COMMIT certificate has come for that many operations, whose callers were answered at that time.
+    void confirmed(int count, long answeredNanos) {
+        stages.extend(Stage.CONFIRM, count, loop.nanoTime() - answeredNanos);
+    }
+
+    long nanoTime() {
+        return loop.nanoTime();
+    }
+
     /// The size of all waiting submissions together.
     int operations() {
         return operations;

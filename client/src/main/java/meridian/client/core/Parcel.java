@@ -49,6 +49,8 @@ final class Parcel {
     private @Nullable Link result;
     private @Nullable Link early;
     private Basis earlyBasis = Basis.NONE;
+    private long earlyNanos;
+    private int answeredEarly;
 
     /// The slots whose outcomes a caller has been told, until [Untold] keeps that.
     private final BitSet told = new BitSet();
@@ -163,7 +165,10 @@ final class Parcel {
     void certifiedEarly(Link proven, Basis basis, Callers callers) {
         early = proven;
         earlyBasis = basis;
-        hand(answerRuns(proven, basis), callers);
+        earlyNanos = callers.nanoTime();
+        List<Run> answered = answerRuns(proven, basis);
+        for (Run run : answered) answeredEarly += run.length;
+        hand(answered, callers);
     }
 
     /// The early certificate has been declared void.
@@ -175,6 +180,7 @@ final class Parcel {
     void certified(Link proven, Callers callers) {
         if (result != null) return;
         result = proven;
+        if (answeredEarly > 0) callers.confirmed(answeredEarly, earlyNanos);
         List<Run> answered = answerRuns(proven, Basis.COMMIT);
         var untold = new BitSet(count);
         untold.set(0, count);

@@ -11,10 +11,11 @@ import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.message.MonitorMessage.Lateness;
 import meridian.protocol.message.MonitorMessage.Vitals;
+import meridian.protocol.stage.Stage;
 import org.junit.jupiter.api.Test;
 
 class SpeedTest {
-    private static final List<Long> QUICK = Collections.nCopies(8, 2_000L);
+    private static final List<Long> QUICK = Collections.nCopies(Stage.AT_MEMBER.size(), 2_000L);
 
     private final List<Member> members = IntStream.rangeClosed(1, 4)
             .mapToObj(i -> new Member(
@@ -29,7 +30,7 @@ class SpeedTest {
     void oneLiarCanNeitherFrameAMemberNorHideItsOwnLateness() {
         allSay(QUICK, new Lateness("core-4", 80_000, 0, 1_000), new Lateness("core-1", 0, 0, 1_000));
         var lies = Collections.nCopies(9, new Lateness("core-1", Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE));
-        vitals.put("core-4", new Vitals(0, 0, Collections.nCopies(8, Long.MAX_VALUE), lies));
+        vitals.put("core-4", new Vitals(0, 0, Collections.nCopies(Stage.AT_MEMBER.size(), Long.MAX_VALUE), lies));
 
         assertEquals(List.of("core-4 of B04 votes late, by 80 ms"), findings());
     }
@@ -54,8 +55,8 @@ class SpeedTest {
 
     @Test
     void theStagesAddUpWhenHalfOfTheMembersWaitForTheOtherHalf() {
-        allSay(List.of(0L, 200_000L, 0L, 200_000L, 0L, 0L, 200_000L, 0L));
-        var waiting = new Vitals(0, 0, List.of(0L, 0L, 200_000L, 0L, 200_000L, 0L, 0L, 200_000L), List.of());
+        allSay(List.of(0L, 200_000L, 0L, 0L, 200_000L, 0L, 0L, 200_000L, 0L));
+        var waiting = new Vitals(0, 0, List.of(0L, 0L, 0L, 200_000L, 0L, 200_000L, 0L, 0L, 200_000L), List.of());
         vitals.putAll(Map.of("core-1", waiting, "core-4", waiting));
 
         assertEquals(

@@ -8,13 +8,18 @@ public enum Stage {
     GATHER,
     /// Until the batch is signed and sent.
     SIGN,
-    /// Until its certificate is verified. That spans a trip to the members and all of their stages.
+    /// Until the certificate that answers the caller is verified.
     LEDGER,
+    /// From an early answer until the COMMIT certificate, which that caller does not wait for. With [#LEDGER] it spans
+    /// a trip to the members and all of their stages.
+    CONFIRM,
 
     /// From the batch's arrival at a member until that of the proposal which names it.
     POOL,
     /// Until the block is whole and synced, and the member's NOTARIZE is sent.
     VOTE,
+    /// Until the block is executed, and the member's voted OUTCOME is sent. It takes no time if none is.
+    OUTCOME,
     /// Until it has a quorum's NOTARIZEs.
     NOTARIZE,
     /// Until its lock is synced, and its FINALIZE is sent.
@@ -28,6 +33,7 @@ public enum Stage {
     /// Until it has a quorum's COMMITs.
     CERTIFY;
 
-    public static final List<Stage> AT_GATEWAY = List.of(GATHER, SIGN, LEDGER);
-    public static final List<Stage> AT_MEMBER = List.of(POOL, VOTE, NOTARIZE, LOCK, FINALIZE, EXECUTE, COMMIT, CERTIFY);
+    public static final List<Stage> AT_GATEWAY = List.of(GATHER, SIGN, LEDGER, CONFIRM);
+    public static final List<Stage> AT_MEMBER =
+            List.of(POOL, VOTE, OUTCOME, NOTARIZE, LOCK, FINALIZE, EXECUTE, COMMIT, CERTIFY);
 }

@@ -23,11 +23,16 @@ public final class StageCounter {
     public synchronized void add(int count, long startNanos, long... endNanos) {
         operations += count;
         long reachedNanos = startNanos;
-        for (int stage = 0; stage < nanos.length; stage++) {
+        for (int stage = 0; stage < endNanos.length; stage++) {
             long tookNanos = Math.max(0, endNanos[stage] - reachedNanos);
             nanos[stage] += (double) tookNanos * count;
             reachedNanos += tookNanos;
         }
+    }
+
+    /// Adds a stage that ended later to operations that are already counted.
+    public synchronized void extend(Stage stage, int count, long tookNanos) {
+        nanos[stages.indexOf(stage)] += (double) tookNanos * count;
     }
 
     public synchronized StageTotals totals() {

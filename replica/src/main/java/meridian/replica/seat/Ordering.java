@@ -99,7 +99,7 @@ public final class Ordering implements Part {
         checks = new BatchChecks(platform, domain, arrivals);
         intake = new Intake(loop, batches, checks, this::handle);
         router = new Router(platform.network(), execution, forgeries, intake::mute);
-        feed = new ResultFeed(platform.loop("results"), platform.network());
+        feed = new ResultFeed(platform.loop("results"), platform.network(), node.stopwatch());
         actDesk = new ActDesk(loop, platform.loop("acts"), node.acts(), execution);
         presentedDesk = new PresentedDesk(platform.loop("acts"), domain);
     }

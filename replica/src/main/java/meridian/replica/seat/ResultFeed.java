@@ -17,6 +17,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.replica.signing.Warrant;
+import meridian.replica.stopwatch.Stopwatch;
 import org.jspecify.annotations.Nullable;
 
 /// Sends each bank's gateways this member's OUTCOMEs and COMMITs with the results of their batches, on a loop of its
@@ -42,6 +43,7 @@ final class ResultFeed {
 
     private final Loop loop;
     private final Network network;
+    private final Stopwatch stopwatch;
     private final Switchboard switchboard;
     private final Mailbox<Integer> subscriptions;
     private final Subscribers subscribers;
@@ -50,7 +52,8 @@ final class ResultFeed {
     private volatile @Nullable Certificate<Commit> latest;
     private long announcedHeight;
 
-    ResultFeed(Loop loop, Network network) {
+    ResultFeed(Loop loop, Network network, Stopwatch stopwatch) {
+        this.stopwatch = stopwatch;
         this.loop = loop;
         this.network = network;
         subscriptions = new Mailbox<>(loop, WAITING_BYTES_PER_BANK, MAX_WAIT);
@@ -123,6 +126,7 @@ final class ResultFeed {
             unused.remove();
             reach.vouches(delivery.result().epoch(), delivery.result().height());
             delivery.send(signed, subscribers);
+            if (next.warrant.grade() == Outcome.Grade.VOTED) stopwatch.vouched(next.warrant.height(), loop.nanoTime());
         }
     }
 

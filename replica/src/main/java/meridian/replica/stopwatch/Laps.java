@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /// When each uncertified block ended each of its stages at this member.
 final class Laps {
+    private static final int OUTCOME = Stage.AT_MEMBER.indexOf(Stage.OUTCOME);
+
     private static final class Lap {
         final long startNanos;
         final @Nullable Long[] endNanos = new Long[Stage.AT_MEMBER.size()];
@@ -43,6 +45,12 @@ final class Laps {
         }
     }
 
+    /// Only some blocks get a voted OUTCOME, so this says nothing of ancestors.
+    void vouched(long height, long nowNanos) {
+        Lap lap = byHeight.get(height);
+        if (lap != null) lap.endNanos[OUTCOME] = nowNanos;
+    }
+
     /// The others may certify a block without this member. The stage that it was still in is then its last.
     void certified(long height, long nowNanos) {
         var finished = byHeight.headMap(height, true);
@@ -50,7 +58,7 @@ final class Laps {
             long[] endNanos = new long[lap.endNanos.length];
             for (int stage = 0; stage < endNanos.length; stage++) {
                 Long end = lap.endNanos[stage];
-                endNanos[stage] = end == null ? nowNanos : end;
+                endNanos[stage] = end != null ? end : stage == OUTCOME ? lap.startNanos : nowNanos;
             }
             counter.add(lap.operations, lap.startNanos, endNanos);
         }

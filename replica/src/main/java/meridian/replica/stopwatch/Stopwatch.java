@@ -87,6 +87,11 @@ public final class Stopwatch {
         laps.ended(stage, height, nowNanos);
     }
 
+    /// This member has sent its voted OUTCOME.
+    public synchronized void vouched(long height, long nowNanos) {
+        laps.vouched(height, nowNanos);
+    }
+
     public synchronized void committed(int seat, long height, long nowNanos) {
         laps.ended(Stage.COMMIT, height, nowNanos);
         commits.get(seat).signed(height, nowNanos);

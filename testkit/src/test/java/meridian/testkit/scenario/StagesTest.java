@@ -37,7 +37,7 @@ class StagesTest {
             double atMember = Stage.AT_MEMBER.stream()
                     .mapToDouble(term.stages()::meanSecondsIn)
                     .sum();
-            double trip = atGateways.meanSecondsIn(Stage.LEDGER) - atMember;
+            double trip = atGateways.meanSecondsIn(Stage.LEDGER) + atGateways.meanSecondsIn(Stage.CONFIRM) - atMember;
             assertTrue(trip > 0 && trip < term.quorumRoundTripNanos() / 1e9, member + " leaves " + trip + " s");
             assertEquals(atGateways.operations(), term.stages().operations());
         }

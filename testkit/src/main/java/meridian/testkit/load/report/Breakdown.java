@@ -32,17 +32,19 @@ public record Breakdown(List<Scrape> gateways, List<Scrape> nodes) {
     }
 
     /// The members' stages stand in for the gateways' `ledger`. No clock spans two processes, so `caller` and `trip`
-    /// are what is left over.
+    /// are what is left over. `early` takes off what came after the callers had their answers.
     private void addStages(ObjectNode report) {
         StageTotals atGateways = sumOf(gateways);
         StageTotals atMembers = sumOf(nodes);
         if (atGateways.operations() == 0 || atMembers.operations() == 0) return;
         ObjectNode stages = report.putObject("stages_ms");
-        put(stages, "caller", report.path("mean_ms").asDouble() - millis(atGateways, Stage.AT_GATEWAY));
+        double early = millis(atGateways, List.of(Stage.CONFIRM));
+        put(stages, "caller", report.path("mean_ms").asDouble() - millis(atGateways, Stage.AT_GATEWAY) + early);
         for (Stage stage : List.of(Stage.GATHER, Stage.SIGN))
             put(stages, Json.nameOf(stage), millis(atGateways, List.of(stage)));
-        put(stages, "trip", millis(atGateways, List.of(Stage.LEDGER)) - millis(atMembers, Stage.AT_MEMBER));
+        put(stages, "trip", millis(atGateways, List.of(Stage.LEDGER)) + early - millis(atMembers, Stage.AT_MEMBER));
         for (Stage stage : Stage.AT_MEMBER) put(stages, Json.nameOf(stage), millis(atMembers, List.of(stage)));
+        put(stages, "early", -early);
     }
 
     private static StageTotals sumOf(List<Scrape> scrapes) {
