@@ -48,7 +48,7 @@ class SpeedTest {
 
     @Test
     void aBacklogIsAStagesFaultAndNoMembers() {
-        allSay(List.of(700_000L, 1_000L, 150_000L, 1_000L, 9_000L, 2_000L, 0L, 9_000L));
+        allSay(List.of(700_000L, 1_000L, 0L, 150_000L, 1_000L, 9_000L, 2_000L, 0L, 9_000L));
 
         assertEquals(List.of("transfers spend 700 ms in the stage pool"), findings());
     }
