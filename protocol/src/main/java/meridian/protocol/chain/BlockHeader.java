@@ -5,7 +5,6 @@ import java.util.Objects;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
@@ -110,7 +109,7 @@ public final class BlockHeader implements Writable {
     /// Whether its parent was voted for under version 1. Such a block ends its epoch, so that no later epoch mixes the
     /// two versions.
     public boolean followsVersionOne() {
-        Nullification opening = descent == null ? null : descent.opening();
+        Opening opening = descent == null ? null : descent.opening();
         Certificate<Vote> anchor = opening == null ? null : opening.notarization();
         return anchor != null && anchor.statement().version() == 1;
     }

@@ -5,7 +5,6 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Peaks;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
@@ -32,17 +31,19 @@ public record ChainEnd(long epoch, long view, long height, Hash block, Peaks anc
                 committee.leaderSeat(1));
     }
 
-    /// The start of the view after a nullified one.
+    /// The start of the view after a nullified one: the base of its opening.
     ///
     /// @param blockBefore the block before the epoch, which is the start unless the opening names a notarized one
-    public static ChainEnd opened(Nullification opening, Committee committee, Hash blockBefore) {
+    public static ChainEnd opened(Opening opening, Committee committee, Hash blockBefore) {
         Certificate<Vote> anchor = opening.notarization();
+        CompactHeader base = opening.support().base();
+        Hash anchored = anchor == null ? blockBefore : anchor.statement().block();
         long view = opening.view() + 1;
         return new ChainEnd(
                 opening.epoch(),
                 view,
-                opening.highestLock().height(),
-                anchor == null ? blockBefore : anchor.statement().block(),
+                base == null ? opening.anchor().height() : base.height(),
+                base == null ? anchored : base.hash(),
                 Peaks.EMPTY,
                 opening.lineage(),
                 committee.leaderSeat(view));
@@ -86,12 +87,12 @@ public record ChainEnd(long epoch, long view, long height, Hash block, Peaks anc
 
     /// The next block. Only the first of a view takes the `opening`.
     public Block childBlock(
-            long timeMillis, List<Batch> batches, List<Bytes> acts, int successor, @Nullable Nullification opening) {
+            long timeMillis, List<Batch> batches, List<Bytes> acts, int successor, @Nullable Opening opening) {
         return new Block(child(timeMillis, Block.hashesOf(batches), acts, successor, opening), batches);
     }
 
     private BlockHeader child(
-            long timeMillis, List<Hash> batches, List<Bytes> acts, int successor, @Nullable Nullification opening) {
+            long timeMillis, List<Hash> batches, List<Bytes> acts, int successor, @Nullable Opening opening) {
         var descent = new Descent(proposer, successor, ancestors, lineage, needsOpening() ? opening : null);
         return new BlockHeader(epoch, view, height + 1, block, timeMillis, batches, acts, descent);
     }

@@ -3,7 +3,6 @@ package meridian.protocol.chain;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
 import meridian.protocol.crypto.Peaks;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -16,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 /// @param successor the seat that may propose its child. Another than the proposer marks the last block of a turn
 /// @param ancestors the tree over the hashes of the view's earlier blocks
 /// @param lineage zero in an epoch's first view, and otherwise that of the view's opening
-/// @param opening in the first block of each view but an epoch's first, the nullification that names its parent
+/// @param opening in the first block of each view but an epoch's first, what names its parent
 public record Descent(
         int proposer,
         int successor,
         Peaks ancestors,
         Hash lineage,
-        @Nullable Nullification opening) implements Writable {
+        @Nullable Opening opening) implements Writable {
     public Descent {
         MalformedException.require(
                 opening == null || opening.lineage().equals(lineage), "a block's lineage is not that of its opening");
@@ -43,7 +42,7 @@ public record Descent(
     }
 
     static Descent read(Reader in) {
-        return new Descent(in.u8(), in.u8(), Peaks.read(in), Hash.read(in), in.optional(Nullification::read));
+        return new Descent(in.u8(), in.u8(), Peaks.read(in), Hash.read(in), in.optional(Opening::read));
     }
 
     @Override

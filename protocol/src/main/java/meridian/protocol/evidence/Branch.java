@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongFunction;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class Branch {
 
     /// The opening of the view that the block at this height is in.
     @Nullable
-    Nullification openingUnder(long height) {
+    Opening openingUnder(long height) {
         BlockHeader header = at(height);
         if (header == null || header.version() == 1) return null;
         BlockHeader first = at(height - header.descent().ancestors().size());

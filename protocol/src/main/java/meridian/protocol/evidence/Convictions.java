@@ -16,7 +16,6 @@ import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
@@ -80,11 +79,10 @@ public final class Convictions {
         long view = voteIn(lower).view();
         Certificate<?> above = higher;
         while (voteIn(above).view() > view) {
-            Nullification opening = openingUnder(voteIn(above));
+            Opening opening = openingUnder(voteIn(above));
             if (opening == null) return;
             Certificate<Vote> anchor = opening.notarization();
-            if (anchor == null || anchor.statement().view() <= view)
-                proofs.addAll(Omissions.in(new Opening(opening, List.of()), lower));
+            if (anchor == null || anchor.statement().view() <= view) proofs.addAll(Omissions.in(opening, lower));
             if (anchor == null) return;
             above = anchor;
         }
@@ -98,9 +96,9 @@ public final class Convictions {
         }
     }
 
-    private @Nullable Nullification openingUnder(Vote vote) {
+    private @Nullable Opening openingUnder(Vote vote) {
         Hash lineage = vote.lineage();
-        Nullification opening = lineage == null ? null : records.opening(lineage);
+        Opening opening = lineage == null ? null : records.opening(lineage);
         if (opening == null) opening = branchOf(vote).openingUnder(vote.height());
         return opening != null && opening.view() < vote.view() ? opening : null;
     }

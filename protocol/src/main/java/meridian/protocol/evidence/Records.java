@@ -1,9 +1,9 @@
 package meridian.protocol.evidence;
 
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Nullification;
 import org.jspecify.annotations.Nullable;
 
 /// What a node keeps, beside its block log, so that a fork with an early certificate can be traced to those who caused
@@ -22,7 +22,7 @@ public interface Records {
         }
 
         @Override
-        public @Nullable Nullification opening(Hash lineage) {
+        public @Nullable Opening opening(Hash lineage) {
             return null;
         }
     };
@@ -37,5 +37,5 @@ public interface Records {
 
     /// An opening on the chain, even if its block has been pruned.
     @Nullable
-    Nullification opening(Hash lineage);
+    Opening opening(Hash lineage);
 }

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
@@ -73,7 +74,7 @@ public sealed interface ConsensusMessage extends Message {
 
         @Override
         public List<Signed<?>> statements() {
-            Nullification opening = header.descent().opening();
+            Opening opening = header.descent().opening();
             var all = new ArrayList<Signed<?>>(opening == null ? List.of() : opening.statements());
             all.add(signed());
             return all;

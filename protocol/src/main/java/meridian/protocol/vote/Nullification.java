@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.committee.Committee;
-import meridian.protocol.crypto.Hash;
-import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -13,7 +11,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// Ends a view and opens the next: a quorum's NULLIFY votes, with the notarization of the highest lock among them.
+/// Ends a view: a quorum's NULLIFY votes, with the notarization of the highest lock among them.
 ///
 /// @param notarization absent when no lock is above the epoch's base
 public record Nullification(
@@ -31,18 +29,12 @@ public record Nullification(
         return votes.getFirst().statement().view();
     }
 
-    /// The next view must start from a notarized block of at least this rank.
+    /// The next view must keep the notarized block of this rank.
     public Rank highestLock() {
         return votes.stream()
                 .map(vote -> vote.statement().lock())
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-    }
-
-    /// The lineage of the blocks of a view that this opens. The notarization names the lineage before, so this one hash
-    /// covers every opening on their chain in the epoch.
-    public Hash lineage() {
-        return Sha256.of("opening/1", this);
     }
 
     public List<Signed<?>> statements() {

@@ -2,9 +2,11 @@ package meridian.replica.consensus;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
@@ -13,6 +15,8 @@ import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,9 @@ public final class BlockTree {
 
     /// The batches that blocks were found to lack.
     private final Map<Hash, Link> awaited = new HashMap<>();
+
+    /// The blocks that lay on the way to a vouched one in this view.
+    private final Set<Link> needed = new HashSet<>();
 
     private Executed root;
     private long certifiedHeight;
@@ -84,6 +91,12 @@ public final class BlockTree {
         return link == null ? null : link.header;
     }
 
+    /// Whether this very PROPOSE came with its block, and so has been checked.
+    boolean hasPropose(Signed<Vote> propose) {
+        Link link = links.get(propose.statement().block());
+        return link != null && propose.signature().equals(link.signature);
+    }
+
     Link add(BlockHeader header) {
         return links.computeIfAbsent(header.hash(), _ -> new Link(header));
     }
@@ -117,18 +130,20 @@ public final class BlockTree {
         drop(link -> link.height() <= floor - KEPT_BELOW_CERTIFIED);
     }
 
-    /// Drops what a replaced leader sent and nobody here backed. Anything that turns out to matter is fetched
-    /// again.
-    void dropUnbackedBefore(long view) {
-        drop(link -> !link.kept && link.header.view() < view - 1);
+    /// Drops what a replaced leader sent, unless this node has backed it, or has just needed it on the way to a block
+    /// that is vouched for. Anything else that turns out to matter is fetched again.
+    void enteredView(long next) {
+        drop(link -> !link.kept && link.header.view() < next - 1 && !needed.contains(link));
+        needed.clear();
     }
 
     private void drop(Predicate<Link> unwanted) {
         links.values().removeIf(unwanted);
+        needed.removeIf(unwanted);
         awaited.values().removeIf(unwanted.or(link -> link.isWhole() || link.height() <= root.height()));
     }
 
-    /// A view's first block is admitted only on top of what its opening names, so a quorum vouches for its parent.
+    /// A view's first block is admitted only on top of what its opening names, so that opening vouches for its parent.
     public static boolean beginsView(BlockHeader header) {
         return header.version() > 1 && header.descent().beginsView();
     }
@@ -140,7 +155,7 @@ public final class BlockTree {
 
     /// Puts together what it can of the way to a block.
     ///
-    /// @param vouched whether a quorum has voted for the block
+    /// @param vouched whether a quorum has voted for the block, or an opening names it
     Path assemble(Hash target, long height, boolean vouched) {
         return walk(target, height, vouched, this::assemble);
     }
@@ -155,6 +170,7 @@ public final class BlockTree {
             if (link == null) return Path.unknown(root, new Path.Gap(hash, height, vouched));
             if (link.height() != height) return Path.unknown(root, null);
             headers.add(link);
+            if (vouched && !link.kept) needed.add(link);
             vouched |= beginsView(link.header);
             hash = link.header.parent();
         }

@@ -1,5 +1,6 @@
 package meridian.replica.consensus;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
@@ -42,7 +44,11 @@ public final class Consensus {
     private final Voter voter;
     private final Pacemaker pacemaker;
     private final Map<Integer, Proposals> proposals = new HashMap<>();
+    private final Inheritance inheritance;
     private long view;
+
+    /// The opening for which [#assembleProposalBase] last found the way.
+    private @Nullable Opening chosen;
 
     /// The highest block of the view that a quorum is known to back.
     private @Nullable BlockHeader agreed;
@@ -57,7 +63,8 @@ public final class Consensus {
         this.around = around;
         finalizer = new Finalizer(tree, guard, around);
         voter = new Voter(domain, committee, guard, tree, finalizer, around);
-        pacemaker = new Pacemaker(domain, committee, guard, around, this::open);
+        pacemaker = new Pacemaker(domain, committee, guard, tree, around, this::moveOn);
+        inheritance = new Inheritance(committee, tree, around);
     }
 
     /// Starts voting, given the blocks that this key had backed before a restart.
@@ -74,8 +81,7 @@ public final class Consensus {
             case Proposal proposal when proposal.seat() == from -> admit(proposal, arrivedNanos);
             case Voted(var vote) when vote.seat() == from -> voter.count(vote, false);
             case Nullified vote when vote.vote().seat() == from -> pacemaker.receive(vote);
-            case ViewOpened(var opening)
-            when opening.view() >= view && opening.isValid(domain, committee) -> open(opening);
+            case ViewOpened(var nullification) -> moveOnIfValid(nullification);
             case VoteCertified(var certificate)
             when voter.isNews(certificate.statement()) && certificate.isValid(domain, committee) -> {
                 guard.reach(certificate);
@@ -116,26 +122,24 @@ public final class Consensus {
         BlockHeader header = proposal.header();
         Link known = tree.get(header.hash());
         if (header.view() < view || header.descent().successor() >= committee.size()) return;
-        if ((known != null && known.signature != null) || !opensItsView(header)) return;
+        if ((known != null && known.signature != null) || !standsWhereItMust(header)) return;
         boolean inReach =
                 header.view() == view && header.height() > tree.root().height() && header.height() <= voter.horizon();
         if (!inReach
                 || !proposalsOf(proposal.seat()).hasRoomFor(proposal)
                 || !proposal.signed().isValid(domain, committee)) return;
         Misbehaviour conflict = proposalsOf(proposal.seat()).conflictWith(proposal);
+        Opening opening = header.descent().opening();
         if (conflict != null) around.caught(conflict);
-        else keep(proposal, tree.add(header), arrivedNanos);
+        else if (opening == null || opening.isValid(domain, committee, tree::hasPropose))
+            keep(proposal, tree.add(header), arrivedNanos);
     }
 
-    /// A view's first block must stand where its opening says, and that opening moves this node into the view.
-    private boolean opensItsView(BlockHeader header) {
-        Nullification opening = header.descent().opening();
+    /// A view's first block must stand where its opening says, and that opening's votes move this node into the view.
+    private boolean standsWhereItMust(BlockHeader header) {
+        Opening opening = header.descent().opening();
         if (!header.descent().beginsView()) return opening == null;
-        if (opening != null) {
-            if (opening.view() != header.view() - 1) return false;
-            if (!opening.equals(guard.opening()) && !opening.isValid(domain, committee)) return false;
-            open(opening);
-        }
+        if (opening != null && opening.view() == header.view() - 1) moveOnIfValid(opening.nullification());
         ChainEnd start = guard.startOfView(opening);
         return start != null && start.isContinuedBy(header);
     }
@@ -151,17 +155,30 @@ public final class Consensus {
     /// The way to the block on which this node may propose now. Null unless it is this node's turn and that way is
     /// whole.
     public @Nullable Path assembleProposalBase() {
-        ChainEnd base = guard.proposalBase();
+        chosen = null;
+        var lacking = new ArrayList<Path>();
+        Path path = assembleProposalBase(null, lacking);
+        for (Opening opening : pacemaker.openings()) {
+            if (path != null) break;
+            chosen = opening;
+            path = assembleProposalBase(opening, lacking);
+        }
+        if (path == null) lacking.forEach(around::lacks);
+        return path;
+    }
+
+    private @Nullable Path assembleProposalBase(@Nullable Opening opening, List<Path> lacking) {
+        ChainEnd base = guard.proposalBase(opening);
         if (base == null) return null;
         Path path = tree.assemble(base.block(), base.height(), true);
-        if (!path.complete()) around.lacks(path);
-        return path.complete() ? path : null;
+        if (!path.complete()) lacking.add(path);
+        return path.complete() && (opening == null || inheritance.isAcceptable(path, opening)) ? path : null;
     }
 
     /// Signs and sends the next block of this node's turn.
     public Block propose(long timeMillis, List<Batch> batches, List<Bytes> acts, int successor, long nowNanos) {
-        ChainEnd base = Objects.requireNonNull(guard.proposalBase(), "it is not this node's turn");
-        Block block = base.childBlock(timeMillis, batches, acts, successor, guard.opening());
+        ChainEnd base = Objects.requireNonNull(guard.proposalBase(chosen), "it is not this node's turn");
+        Block block = base.childBlock(timeMillis, batches, acts, successor, chosen);
         var proposal =
                 new Proposal(block.header(), guard.propose(block.header()).signature());
         around.broadcast(proposal);
@@ -290,7 +307,11 @@ public final class Consensus {
         return proposals.computeIfAbsent(seat, _ -> new Proposals());
     }
 
-    private void open(Nullification nullification) {
+    private void moveOnIfValid(Nullification nullification) {
+        if (nullification.view() >= view && nullification.isValid(domain, committee)) moveOn(nullification);
+    }
+
+    private void moveOn(Nullification nullification) {
         guard.open(nullification);
         if (guard.view() == view) return;
         around.broadcast(new ViewOpened(nullification));
@@ -301,7 +322,7 @@ public final class Consensus {
         view = guard.view();
         agreed = null;
         proposals.clear();
-        tree.dropUnbackedBefore(view);
+        tree.enteredView(view);
         voter.enteredView();
         pacemaker.enteredView();
         guard.lead(() -> around.post(around::changed));

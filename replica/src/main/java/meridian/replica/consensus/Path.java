@@ -18,7 +18,7 @@ public record Path(
         boolean complete,
         List<Link> lacking,
         @Nullable Gap gap) {
-    /// A missing header, and whether a quorum has voted for it or for a descendant.
+    /// A missing header, and whether a quorum or an opening vouches for it or for a descendant.
     public record Gap(Hash block, long height, boolean vouched) {}
 
     static Path unknown(Executed root, @Nullable Gap gap) {

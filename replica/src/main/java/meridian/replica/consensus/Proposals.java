@@ -17,6 +17,7 @@ final class Proposals {
 
     private final NavigableMap<Long, Proposal> byHeight = new TreeMap<>();
     private long bytes;
+    private @Nullable Proposal first;
     private @Nullable Hash newest;
 
     /// Whether it is worth a check of its signature.
@@ -30,12 +31,18 @@ final class Proposals {
         long height = proposal.header().height();
         Proposal same = byHeight.get(height);
         if (same != null) return Misbehaviour.of(same.signed(), proposal.signed());
+        if (first != null && BlockTree.beginsView(proposal.header())) {
+            long firstHeight = first.header().height();
+            if (height == firstHeight) return Misbehaviour.of(first.signed(), proposal.signed());
+            return height > firstHeight ? proof(first, proposal) : proof(proposal, first);
+        }
         Misbehaviour below = fork(byHeight.get(height - 1), proposal);
         return below != null ? below : fork(proposal, byHeight.get(height + 1));
     }
 
     void add(Proposal proposal) {
         if (byHeight.putIfAbsent(proposal.header().height(), proposal) == null) bytes += bytesOf(proposal);
+        if (BlockTree.beginsView(proposal.header())) first = proposal;
         newest = byHeight.lastEntry().getValue().header().hash();
     }
 
@@ -55,6 +62,10 @@ final class Proposals {
         if (lower == null
                 || higher == null
                 || higher.header().parent().equals(lower.header().hash())) return null;
+        return proof(lower, higher);
+    }
+
+    private static Misbehaviour proof(Proposal lower, Proposal higher) {
         return new Misbehaviour(
                 lower.signed(),
                 higher.signed(),

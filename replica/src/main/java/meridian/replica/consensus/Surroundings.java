@@ -17,6 +17,9 @@ public interface Surroundings {
 
     long wallMillis();
 
+    /// Whether the member in this seat has lately said that its clock shows this time or a later one.
+    boolean hasClockPassed(int seat, long wallMillis);
+
     /// [Consensus#advance] may now have something to do, or this node something to propose.
     void changed();
 

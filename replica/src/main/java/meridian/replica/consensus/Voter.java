@@ -2,8 +2,10 @@ package meridian.replica.consensus;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
@@ -29,6 +31,7 @@ final class Voter {
     private final BlockTree tree;
     private final Finalizer finalizer;
     private final Surroundings around;
+    private final Inheritance inheritance;
     private final NavigableMap<Rank, Tally<Vote>> notarizations = new TreeMap<>();
     private final NavigableMap<Rank, Tally<Vote>> finalizations = new TreeMap<>();
 
@@ -51,6 +54,7 @@ final class Voter {
         this.tree = tree;
         this.finalizer = finalizer;
         this.around = around;
+        inheritance = new Inheritance(committee, tree, around);
     }
 
     void enteredView() {
@@ -72,10 +76,10 @@ final class Voter {
         for (Link link : path.links()) {
             if (link.height() > tree.certifiedHeight()) uncertifiedBytes += link.sizeBytes();
             Signature propose = link.kept ? null : link.signature;
-            boolean fits = link.sizeBytes() == 0 || uncertifiedBytes <= Limits.UNCERTIFIED_BYTES;
             if (propose != null
-                    && fits
-                    && isTimely(link, parentTimeMillis)
+                    && fits(link, uncertifiedBytes)
+                    && isTimely(link, parentTimeMillis, around.wallMillis())
+                    && inherit(path, link.header)
                     && guard.notarize(link.whole(), propose, this::cast)) {
                 link.kept = true;
                 backed = link;
@@ -89,9 +93,26 @@ final class Voter {
                     .toList());
     }
 
-    private boolean isTimely(Link link, long parentTimeMillis) {
+    /// If this block begins the view, checks those that the view inherits, and has them synced with the vote.
+    private boolean inherit(Path path, BlockHeader block) {
+        Opening opening = block.descent().opening();
+        if (opening == null || block.view() != guard.view() || guard.chain() != null) return true;
+        if (!inheritance.isAcceptable(path, opening)) return false;
+        for (Link link : Inheritance.unseen(path, opening)) {
+            guard.keep(link.whole());
+            link.kept = true;
+        }
+        return true;
+    }
+
+    /// Whether a vote for the block, which brings the uncertified bytes to this sum, is within the limit.
+    static boolean fits(Link link, long uncertifiedBytes) {
+        return link.sizeBytes() == 0 || uncertifiedBytes <= Limits.UNCERTIFIED_BYTES;
+    }
+
+    static boolean isTimely(Link link, long parentTimeMillis, long wallMillis) {
         long timeMillis = link.header.timeMillis();
-        return timeMillis == parentTimeMillis || timeMillis <= around.wallMillis() + Limits.CLOCK_LEAD_MILLIS;
+        return timeMillis == parentTimeMillis || timeMillis <= wallMillis + Limits.CLOCK_LEAD_MILLIS;
     }
 
     /// Locks on the highest notarization, if it can be joined to this node's chain by now.

@@ -328,6 +328,12 @@ final class EpochService {
         }
 
         @Override
+        public boolean hasClockPassed(int member, long wallMillis) {
+            Heartbeat last = heartbeats.latest().get(member);
+            return last != null && last.wallMillis() >= wallMillis;
+        }
+
+        @Override
         public void changed() {
             advance();
         }

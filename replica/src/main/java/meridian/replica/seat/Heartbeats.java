@@ -41,11 +41,11 @@ final class Heartbeats {
     /// Repeats, at a fixed rate, whatever a member needs to reach this view or to end it.
     void resend() {
         send();
-        consensus.resend();
         ConsensusMessage proof = consensus.proofOfView();
         latest().forEach((member, heartbeat) -> {
             if (proof != null && heartbeat.view() < consensus.view()) seat.send(member, proof);
         });
+        consensus.resend();
     }
 
     /// A doubt that is raised or withdrawn does not wait for the next heartbeat.

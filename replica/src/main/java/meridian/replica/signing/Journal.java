@@ -8,13 +8,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.evidence.Records;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Nullification;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Annals;
 import meridian.replica.storage.DiskLoop;
@@ -129,7 +129,7 @@ public final class Journal implements Records {
     }
 
     @Override
-    public @Nullable Nullification opening(Hash lineage) {
+    public @Nullable Opening opening(Hash lineage) {
         for (BlockHeader held : contents.headers()) {
             if (Annals.holdsOpening(held) && held.descent().lineage().equals(lineage))
                 return held.descent().opening();

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
@@ -154,7 +155,9 @@ public final class SigningGuard {
 
     /// The block on which this key may propose now: its own last one within a turn, and otherwise the block that it
     /// backs, if that hands it the turn. Null while it is another's turn, or its claim is not yet durable.
-    public @Nullable ChainEnd proposalBase() {
+    ///
+    /// @param opening with which it would begin the view. The caller has checked it
+    public @Nullable ChainEnd proposalBase(@Nullable Opening opening) {
         Marks durable = journal.durable();
         if (!mayLead()
                 || durable.epoch() != marks.epoch()
@@ -162,13 +165,13 @@ public final class SigningGuard {
                 || !durable.inView().led()) return null;
         if (proposed != null && proposed.proposer() == seat) return proposed;
         if (proposed != null && !backsOwnBlocks) return null;
-        ChainEnd end = chain() != null ? chain() : startOfView(opening());
+        ChainEnd end = chain() != null ? chain() : startOfView(opening);
         return end != null && end.proposer() == seat ? end : null;
     }
 
     /// Rule 1: PROPOSE, for a child of [#proposalBase]. So all of this key's proposals in a view lie on one chain.
     public Signed<Vote> propose(BlockHeader block) {
-        ChainEnd end = proposalBase();
+        ChainEnd end = proposalBase(block.descent().opening());
         if (end == null || !end.isContinuedBy(block))
             throw new IllegalStateException("not allowed to propose " + block);
         proposed = ChainEnd.at(block);
@@ -195,7 +198,7 @@ public final class SigningGuard {
     }
 
     /// Where the current view must start, or null if `opening` does not say.
-    public @Nullable ChainEnd startOfView(@Nullable Nullification opening) {
+    public @Nullable ChainEnd startOfView(@Nullable Opening opening) {
         if (marks.view() == 1) return ChainEnd.ofEpoch(committee(), baseBlock);
         boolean opensIt = opening != null && opening.epoch() == marks.epoch() && opening.view() == marks.view() - 1;
         return opening != null && opensIt ? ChainEnd.opened(opening, committee(), baseBlock) : null;
@@ -301,7 +304,7 @@ public final class SigningGuard {
                 vote -> send.accept(new Nullified(vote, locks.lock(), locks.trailFromLock())));
     }
 
-    /// Has a notarized block made durable before any later signature.
+    /// Has a notarized or inherited block made durable before any later signature.
     public void keep(Block block) {
         journal.append(block);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Ed25519;
@@ -111,7 +112,11 @@ abstract class GuardRig {
         return new Certificate<>(vote(NOTARIZE, block), List.of());
     }
 
-    static Nullification opening(long view, Block lock) {
+    static Opening opening(long view, Block lock) {
+        return new Opening(nullification(view, lock), List.of());
+    }
+
+    static Nullification nullification(long view, Block lock) {
         return new Nullification(
                 List.of(new Signed<>(new Nullify(1, view, lock.header().rank()), 1, UNSIGNED)), notarization(lock));
     }

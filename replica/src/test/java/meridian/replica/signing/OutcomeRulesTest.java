@@ -152,7 +152,7 @@ class OutcomeRulesTest extends GuardRig {
     void rule12BlocksThatAViewInheritsGetNoOutcomeInIt() {
         notarize(first);
         var opening = opening(1, first);
-        guard.open(opening);
+        guard.open(opening.nullification());
         Block next = known(requireNonNull(guard.startOfView(opening)).childBlock(1, List.of(), List.of(), 1, opening));
         notarize(next);
         lock(next);
@@ -192,7 +192,7 @@ class OutcomeRulesTest extends GuardRig {
         assertEquals(3, guard.backedHeight(1));
 
         var opening = opening(1, first);
-        guard.open(opening);
+        guard.open(opening.nullification());
         lock(known(requireNonNull(guard.startOfView(opening)).childBlock(1, List.of(), List.of(), 1, opening)));
         assertEquals(2, guard.backedHeight(1));
     }

@@ -21,7 +21,6 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Peaks;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
@@ -34,7 +33,7 @@ class SigningGuardTest extends GuardRig {
     @Test
     void rule1ItProposesOneChainOnceItsClaimIsDurableAndNeverAfterARestart() {
         assertTrue(guard.lead(() -> {}));
-        assertNull(guard.proposalBase());
+        assertNull(guard.proposalBase(null));
         platform.runTasks();
         assertTrue(guard.propose(first.header()).isValid(DOMAIN, committee));
         assertThrows(IllegalStateException.class, () -> guard.propose(rival.header()));
@@ -42,7 +41,7 @@ class SigningGuardTest extends GuardRig {
 
         guard = restart();
         assertFalse(guard.lead(() -> {}));
-        assertNull(guard.proposalBase());
+        assertNull(guard.proposalBase(null));
     }
 
     @Test
@@ -52,11 +51,11 @@ class SigningGuardTest extends GuardRig {
         Block last = handing(start, 2);
         Block back = handing(ChainEnd.at(last.header()), 0);
         guard.propose(last.header());
-        assertNull(guard.proposalBase());
+        assertNull(guard.proposalBase(null));
         assertTrue(notarize(last));
-        assertNull(guard.proposalBase());
+        assertNull(guard.proposalBase(null));
         assertTrue(notarize(back));
-        assertEquals(ChainEnd.at(back.header()), guard.proposalBase());
+        assertEquals(ChainEnd.at(back.header()), guard.proposalBase(null));
     }
 
     @Test
@@ -65,7 +64,7 @@ class SigningGuardTest extends GuardRig {
         platform.runTasks();
         guard.propose(handing(start, 2).header());
         assertTrue(lock(rival));
-        assertNull(guard.proposalBase());
+        assertNull(guard.proposalBase(null));
     }
 
     @Test
@@ -93,8 +92,8 @@ class SigningGuardTest extends GuardRig {
 
     @Test
     void rule2ALaterViewStartsFromTheHighestLockOfItsOpening() {
-        Nullification opening = opening(1, second);
-        guard.open(opening);
+        var opening = opening(1, second);
+        guard.open(opening.nullification());
         ChainEnd from = requireNonNull(guard.startOfView(opening));
         var below = new ChainEnd(1, 2, 1, first.hash(), Peaks.EMPTY, from.lineage(), from.proposer());
         assertFalse(notarize(below.childBlock(1, List.of(), List.of(), 1, opening)));
@@ -139,7 +138,7 @@ class SigningGuardTest extends GuardRig {
         assertFalse(notarize(child(second)));
         assertFalse(lock(second));
         nullify();
-        guard.open(opening(1, first));
+        guard.open(nullification(1, first));
         nullify();
         var tip = new Tip(new Rank(1, 2), second.hash());
         var left = new Nullify(1, 1, new Rank(1, 1), tip);
@@ -148,8 +147,8 @@ class SigningGuardTest extends GuardRig {
 
     @Test
     void rule5ItOnlyMovesToLaterViews() {
-        guard.open(opening(3, first));
-        guard.open(opening(1, first));
+        guard.open(nullification(3, first));
+        guard.open(nullification(1, first));
         guard.reach(notarization(first));
         assertEquals(4, guard.view());
         assertFalse(notarize(first));

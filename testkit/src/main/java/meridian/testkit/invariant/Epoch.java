@@ -18,7 +18,6 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
@@ -35,8 +34,8 @@ final class Epoch {
     private final Sightings sightings;
     private final List<Offences> records;
     private final Map<Statement, BitSet> signers = new HashMap<>();
-    /// For each view, the lowest lock that each seat has claimed when it left that view.
-    private final Map<Long, Map<Integer, Rank>> locks = new HashMap<>();
+    private final Openings openings;
+    private final Map<Long, BitSet> nullifiers = new HashMap<>();
     private final Map<Hash, BlockHeader> firstOfItsView = new HashMap<>();
     private final Map<Long, Hash> finalized = new HashMap<>();
     private final Map<Backer, NavigableMap<Long, Hash>> chains = new HashMap<>();
@@ -48,6 +47,7 @@ final class Epoch {
     Epoch(Committee committee, Sightings sightings) {
         this.committee = committee;
         this.sightings = sightings;
+        this.openings = new Openings(committee, this::signersOf);
         this.records = committee.members().stream()
                 .map(member -> new Offences(member.name(), sightings))
                 .toList();
@@ -75,9 +75,10 @@ final class Epoch {
     /// Returns whether this very signature completed a certificate of its statement.
     boolean count(Signed<?> signed) {
         if (signed.statement() instanceof Nullify nullify) {
-            var claimed = locks.computeIfAbsent(nullify.view(), _ -> new HashMap<>());
-            claimed.merge(signed.seat(), nullify.lock(), (one, other) -> one.isAbove(other) ? other : one);
-            if (claimed.size() >= quorum()) highestView = Math.max(highestView, nullify.view() + 1);
+            openings.add(signed.seat(), nullify);
+            BitSet left = nullifiers.computeIfAbsent(nullify.view(), _ -> new BitSet());
+            left.set(signed.seat());
+            if (left.cardinality() >= quorum()) highestView = Math.max(highestView, nullify.view() + 1);
             return false;
         }
         BitSet seats = signers.computeIfAbsent(signed.statement(), _ -> new BitSet());
@@ -184,16 +185,8 @@ final class Epoch {
             if (parent.timeMillis() > block.timeMillis()) return "its time is before its parent's";
         }
         BlockHeader first = firstOfItsView(block);
-        boolean onBase = first.height() == committee.firstHeight();
-        if (!onBase && !isNotarized(first.parent())) return "its view began on a block that is not notarized";
-        Rank start = onBase ? new Rank(0, first.height() - 1) : rankOf(first.parent());
-        return mayStartFrom(block.view(), start) ? "" : "its view began below the lock of every nullification";
-    }
-
-    private boolean mayStartFrom(long view, Rank start) {
-        var claimed = locks.getOrDefault(view - 1, Map.of()).values();
-        return view == 1
-                || claimed.stream().filter(lock -> !lock.isAbove(start)).count() >= quorum();
+        if (first.view() == 1) return first.height() == committee.firstHeight() ? "" : "its epoch began too high";
+        return openings.brokenBy(first);
     }
 
     private BlockHeader firstOfItsView(BlockHeader block) {
@@ -204,16 +197,6 @@ final class Epoch {
         if (first == null) first = firstOfItsView(parent);
         firstOfItsView.put(block.parent(), first);
         return first;
-    }
-
-    private Rank rankOf(Hash block) {
-        BlockHeader header = sightings.header(block);
-        return new Rank(header.view(), header.height());
-    }
-
-    private boolean isNotarized(Hash block) {
-        Vote vote = sightings.header(block).vote(Vote.Kind.NOTARIZE);
-        return signersOf(vote).cardinality() >= quorum();
     }
 
     private BitSet signersOf(Statement statement) {

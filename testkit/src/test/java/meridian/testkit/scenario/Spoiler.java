@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Descent;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Nullification;
@@ -53,7 +54,8 @@ record Spoiler(UnaryOperator<List<Signed<?>>> change) {
     private BlockHeader rewrite(BlockHeader header) {
         Descent was = header.descent();
         if (was.opening() == null) return header;
-        Nullification opening = rewrite(was.opening());
+        var opening = new Opening(
+                rewrite(was.opening().nullification()), was.opening().trails());
         var descent = new Descent(was.proposer(), was.successor(), was.ancestors(), opening.lineage(), opening);
         return new BlockHeader(
                 header.epoch(),

@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
@@ -18,19 +20,20 @@ import meridian.protocol.act.ProvenKey;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
-import meridian.protocol.vote.Nullification;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.Bytes;
+import meridian.replica.consensus.Candidates;
 import meridian.replica.timing.Span;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
@@ -171,6 +174,7 @@ class StolenTurnsTest {
     private final class Overstayer implements Adversary {
         private final int seat;
         private final int successor;
+        private final Map<Long, Map<Integer, Nullified>> votes = new HashMap<>();
         private int blocks;
         private @Nullable Signed<?> sample;
         private @Nullable ChainEnd end;
@@ -189,16 +193,23 @@ class StolenTurnsTest {
         public boolean admits(Peer from, Message message, Hands hands) {
             if (message instanceof Proposal last && last.header().descent().successor() == seat) {
                 end = ChainEnd.at(last.header());
-            } else if (message instanceof ViewOpened(var opening)
-                    && consortium.committee().leaderSeat(opening.view() + 1) == seat
-                    && (end == null || end.view() <= opening.view())) {
+            } else if (message instanceof Nullified vote) {
+                long view = vote.vote().statement().view();
+                if (consortium.committee().leaderSeat(view + 1) != seat || (end != null && end.view() > view))
+                    return true;
+                var ofView = votes.computeIfAbsent(view, _ -> new TreeMap<>());
+                ofView.put(vote.vote().seat(), vote);
+                if (ofView.size() < consortium.committee().quorum()) return true;
+                Opening opening = Candidates.among(
+                                ofView.values(), consortium.committee().quorum())
+                        .getFirst();
                 end = ChainEnd.opened(opening, consortium.committee(), Hash.ZERO);
                 propose(opening, hands);
             }
             return true;
         }
 
-        private void propose(@Nullable Nullification opening, Hands hands) {
+        private void propose(@Nullable Opening opening, Hands hands) {
             if (end == null || end.proposer() != seat) return;
             long timeMillis = consortium.chain().commitAt(1).timeMillis()
                     + consortium.now().toMillis();

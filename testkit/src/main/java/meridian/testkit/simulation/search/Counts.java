@@ -78,6 +78,10 @@ public record Counts(Map<Measure, Long> values) {
         OUTAGES_INSIDE_A_HANDOVER(Long::sum),
         /// From the start of every node to the end of a convicted member's last epoch.
         SLOWEST_EVICTION_MS(Math::max),
+        /// Honest members' openings in the plot of view changes: those that keep blocks with no notarization, and those
+        /// that leave out a proposer of two branches.
+        BASES_ABOVE_THE_ANCHOR(Long::sum),
+        SPLIT_OPENINGS(Long::sum),
         /// Equal for equal runs, and so for equal ranges of seeds on the same build.
         FINGERPRINT((one, other) -> one ^ other);
 

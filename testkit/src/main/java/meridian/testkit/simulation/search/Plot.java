@@ -9,7 +9,8 @@ public enum Plot {
     FAULTS,
     LIARS,
     OUTAGE,
-    CEREMONY;
+    CEREMONY,
+    OPENINGS;
 
     /// Runs a seed to its end.
     ///
@@ -23,6 +24,10 @@ public enum Plot {
             }
             case CEREMONY -> {
                 var run = new CeremonyRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case OPENINGS -> {
+                var run = new OpeningsRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OUTAGE -> {

@@ -1,0 +1,56 @@
+package meridian.replica.consensus;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.chain.Opening;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.vote.Rank;
+
+/// Judges the blocks between an opening's anchor and its base. No quorum vouches for them, and liars alone may have
+/// made them, so they are checked like proposals. The opening has already shown that they join, and who proposed them.
+final class Inheritance {
+    private final Committee committee;
+    private final BlockTree tree;
+    private final Surroundings around;
+
+    Inheritance(Committee committee, BlockTree tree, Surroundings around) {
+        this.committee = committee;
+        this.tree = tree;
+        this.around = around;
+    }
+
+    /// Those that this node has neither backed nor decided yet.
+    ///
+    /// @param path leads through the opening's base
+    static List<Link> unseen(Path path, Opening opening) {
+        Rank anchor = opening.anchor();
+        return path.links().stream()
+                .filter(link -> !link.kept && link.header.view() == anchor.view() && link.height() > anchor.height())
+                .toList();
+    }
+
+    boolean isAcceptable(Path path, Opening opening) {
+        return unseen(path, opening).stream().allMatch(link -> {
+            Link parent = tree.get(link.header.parent());
+            long parentTimeMillis = parent == null ? path.root().timeMillis() : parent.header.timeMillis();
+            Set<Integer> supporters = opening.support().of(link.hash());
+            boolean fits = Voter.fits(link, tree.uncertifiedBytes(link.hash()));
+            return link.header.descent().opening() == null
+                    && (fits || supporters.size() > committee.faults())
+                    && (Voter.isTimely(link, parentTimeMillis, around.wallMillis())
+                            || isTimelyForAnHonestMember(link, supporters));
+        });
+    }
+
+    /// Every opening may have this base. So a member whose own clock is slow takes the word of f+1 others, by their
+    /// tips or their clocks, or a bare quorum could never open a view.
+    private boolean isTimelyForAnHonestMember(Link link, Set<Integer> supporters) {
+        long leastMillis = link.header.timeMillis() - Limits.CLOCK_LEAD_MILLIS;
+        return IntStream.range(0, committee.size())
+                        .filter(seat -> supporters.contains(seat) || around.hasClockPassed(seat, leastMillis))
+                        .count()
+                > committee.faults();
+    }
+}
