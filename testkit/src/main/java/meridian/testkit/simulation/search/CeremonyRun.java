@@ -6,12 +6,15 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import meridian.client.Await;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -63,6 +66,7 @@ final class CeremonyRun {
         consortium.network().drop(sent -> sent.message() instanceof ClientMessage.Present);
         if (dice.nextBoolean()) leaveADeadLock(mayBeLost.removeLast());
         Knows knows = dice.pick(List.of(Knows.values()));
+        payEarly(consortium.bank(0), 30);
         certifyWithLittleTrace(knows);
         traffic.stop();
 
@@ -110,6 +114,15 @@ final class CeremonyRun {
         consortium.await("the next view", () -> consortium.view() > last);
         unheard.end();
         unnamed.end();
+    }
+
+    /// A gateway stores an early certificate only if it has answered a caller from it.
+    private void payEarly(SimBank bank, int times) {
+        if (times == 0 || !bank.gateway().isUp()) return;
+        var transfer = new Operation.Transfer(
+                bank.newId(), bank.account(0).id(), bank.account(7).id(), 1);
+        var _ = bank.gateway().submit(transfer, null, Await.FIRST, Recovery.PROMISED);
+        consortium.after(dice.millis(2, 10), () -> payEarly(bank, times - 1));
     }
 
     private void certifyWithLittleTrace(Knows knows) {
