@@ -86,11 +86,13 @@ public final class Replica implements Part {
         for (Part part : parts) part.receive(from, message);
     }
 
-    /// What orders single blocks. Heartbeats, changes of view and certificates of results are not among it.
+    /// What orders single blocks. Heartbeats and changes of view are not among it.
     private static boolean isLiveTraffic(Message message) {
         return message instanceof ConsensusMessage.Proposal
                 || message instanceof ConsensusMessage.Voted
                 || message instanceof ConsensusMessage.Committed
+                || message instanceof ConsensusMessage.CommitCertified
+                || message instanceof ConsensusMessage.EarlyCertified
                 || message instanceof ConsensusMessage.Beat
                 || message instanceof ConsensusMessage.RelayedBatch;
     }

@@ -17,6 +17,10 @@ final class Stance {
     /// Under overload one block may take that long, and members of like speed trail each other by a few.
     static final int FEW_BLOCKS = 6;
 
+    /// If neither the node nor the ledger moves for this long, the last blocks may be in no peer's log. Only ordering
+    /// can then get them.
+    private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final long SHORTEST_REST_NANOS = Duration.ofMillis(500).toNanos();
     private static final long LONGEST_REST_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -28,6 +32,8 @@ final class Stance {
     private boolean isAside;
     private long changedNanos;
     private long restNanos;
+    private long heightSum;
+    private long movedNanos;
 
     Stance(long nowNanos) {
         changedNanos = nowNanos - LONGEST_REST_NANOS;
@@ -37,10 +43,14 @@ final class Stance {
     /// for what a leader or a bank has kept from it goes on voting, or liars could make it look absent.
     void look(long ownHeight, long certifiedHeight, boolean isFar, boolean isStrained, long nowNanos) {
         long dueHeight = dueHeight(certifiedHeight, nowNanos);
+        if (ownHeight + certifiedHeight != heightSum) movedNanos = nowNanos;
+        heightSum = ownHeight + certifiedHeight;
+        boolean catchUpWorks = isFar || nowNanos - movedNanos < STUCK_NANOS;
+        boolean trails = ownHeight < dueHeight && catchUpWorks;
+        boolean ledgerMoves = certifiedHeight > dueHeight;
         if (!isAside) {
-            boolean cannotKeepUp = isFar || (isStrained && certifiedHeight - ownHeight > FEW_BLOCKS);
-            if (ownHeight < dueHeight && cannotKeepUp) standAside(nowNanos);
-        } else if (ownHeight >= dueHeight && (dueHeight >= certifiedHeight || nowNanos - changedNanos >= restNanos)) {
+            if (trails && (isFar || (isStrained && certifiedHeight - ownHeight > FEW_BLOCKS))) standAside(nowNanos);
+        } else if (!trails && (!ledgerMoves || nowNanos - changedNanos >= restNanos)) {
             isAside = false;
             changedNanos = nowNanos;
         }

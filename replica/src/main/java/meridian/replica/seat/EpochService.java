@@ -114,7 +114,7 @@ final class EpochService {
         consensus.start(journaled);
         if (first != null) consensus.proposedAhead(first.block(), first.proposal(), seat.now());
         heartbeats.resend();
-        seat.every(node.timing().nanos(Span.TICK), this::tick);
+        tickAfter(node.timing().nanos(Span.TICK));
         seat.every(node.timing().nanos(Span.HEARTBEAT_INTERVAL), heartbeats::resend);
         seat.every(node.timing().nanos(Span.RESEND_INTERVAL), () -> {
             if (certifier.resendIfStalled()) consensus.shareFinalization();
@@ -211,8 +211,15 @@ final class EpochService {
         proposer.wake();
     }
 
-    private void tick() {
-        measure(seat.now() - tickedNanos - node.timing().nanos(Span.TICK));
+    private void tickAfter(long pauseNanos) {
+        seat.after(pauseNanos, () -> {
+            tick(pauseNanos);
+            tickAfter(node.timing().nanos(tree.isAside() ? Span.HEARTBEAT_INTERVAL : Span.TICK));
+        });
+    }
+
+    private void tick(long pauseNanos) {
+        measure(seat.now() - tickedNanos - pauseNanos);
         advanceNow();
         fetcher.tick();
         watch.tick();
