@@ -1,5 +1,6 @@
 package meridian.replica.follower;
 
+import java.time.Duration;
 import meridian.protocol.roster.Role;
 
 /// Which heights to take snapshots of. It depends only on the chain, so that nodes choose the same ones without
@@ -13,18 +14,20 @@ final class SnapshotSchedule {
     /// A larger state is written less often, so that the bytes written for each operation stay the same.
     private static final long ACCOUNTS_PER_WORK = 24;
     /// A node that is catching up has better things to do, up to a point.
-    private static final long UNITS_WHILE_CATCHING_UP = 12;
+    private static final long UNITS_WHILE_CATCHING_UP = 48;
     /// So has every node for this long after a gap of this length. The first block after an outage would pass a tick
     /// just when cold members and the banks' backlog want the CPU and the disk.
     private static final long OUTAGE_MILLIS = 4000;
 
     private final long unit;
+    private final long tickMillis;
     private long frozenWork;
     private long timeMillis;
     private long settledMillis;
 
     SnapshotSchedule(long snapshotWork, long accounts) {
         unit = Math.max(snapshotWork, accounts / ACCOUNTS_PER_WORK);
+        tickMillis = Math.max(1, unit / WORK_PER_MILLI);
     }
 
     void restored(long snapshotWork, long ledgerMillis) {
@@ -36,7 +39,6 @@ final class SnapshotSchedule {
     ///
     /// @param place the node's position in the roster, by which those that skip turns skip different ones
     boolean isDue(long work, long ledgerMillis, Role role, int place, boolean catchingUp) {
-        long tickMillis = Math.max(1, unit / WORK_PER_MILLI);
         // Wrong clocks can hold ledger time still for any length of time, and the replay must stay bounded then too.
         boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
         if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
@@ -44,6 +46,14 @@ final class SnapshotSchedule {
         boolean isBusy = catchingUp || ledgerMillis < settledMillis;
         if (!ticked || (isBusy && work - frozenWork < UNITS_WHILE_CATCHING_UP * unit)) return false;
         return (work / unit + place) / spacing(role) > (frozenWork / unit + place) / spacing(role);
+    }
+
+    /// The time from one snapshot to the next, if work goes on as it has since the last. The elapsed time alone would
+    /// not do: writing that is paced by it misses the next tick too, once it has missed one.
+    long periodNanos(long elapsedNanos, long work, Role role) {
+        long unitsNanos = (long) ((double) elapsedNanos * unit * spacing(role) / Math.max(1, work));
+        return Math.min(
+                elapsedNanos, Math.max(unitsNanos, Duration.ofMillis(tickMillis).toNanos()));
     }
 
     void taken(long work) {

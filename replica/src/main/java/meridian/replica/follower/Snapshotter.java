@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
@@ -77,7 +76,7 @@ final class Snapshotter {
     /// for a third if it has a copy. A larger state is written less often, and so at the same pace.
     private void freeze(Ledger ledger, Role role) {
         long now = follower.loop().nanoTime();
-        long periodNanos = now - frozenNanos;
+        long periodNanos = schedule.periodNanos(now - frozenNanos, Work.of(ledger) - frozenWork, role);
         long workPerLeaf = (Work.of(ledger) - frozenWork)
                 / Math.max(1, ledger.summary().accounts().leaves());
         // Banks wait for no other node's execution, and those have less memory to spare.
@@ -157,9 +156,7 @@ final class Snapshotter {
         }
 
         private boolean hasRoom() {
-            long bytes = IntStream.range(0, manifest.chunkCount())
-                    .mapToLong(manifest::chunkBytes)
-                    .sum();
+            long bytes = manifest.stateBytes();
             boolean fits = platform.disk().freeBytes()
                     > bytes + 2 * follower.settings().storage().reserveBytes();
             if (!fits) LOG.log(WARNING, "the disk has no room for a snapshot of {0,number,#} bytes", bytes);

@@ -3,6 +3,7 @@ package meridian.replica.ledger;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.proof.BankState;
@@ -54,6 +55,11 @@ public record Manifest(
     public int chunkBytes(int index) {
         Place place = placeOf(index);
         return chunking(place.table()).bytesIn(place.chunk());
+    }
+
+    /// The size of all chunks together.
+    public long stateBytes() {
+        return IntStream.range(0, chunkCount()).mapToLong(this::chunkBytes).sum();
     }
 
     /// Whether these are the bytes of the chunk with this index. It keeps nothing, and may run on any thread.
