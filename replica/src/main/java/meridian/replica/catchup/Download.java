@@ -7,11 +7,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.protocol.committee.Peer;
 import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.Parallel;
+import meridian.replica.ledger.StateAssembler;
 import meridian.replica.storage.SnapshotFile;
+import org.jspecify.annotations.Nullable;
 
 /// One snapshot on its way to disk: which chunks are there, and who has been asked for which.
 ///
@@ -26,6 +29,7 @@ final class Download {
 
     private final Manifest manifest;
     private final SnapshotFile file;
+    private final @Nullable StateAssembler assembler;
     private final BitSet missing = new BitSet();
     private final List<Request> open = new ArrayList<>();
     private final List<Arrival> arrivals = new ArrayList<>();
@@ -36,12 +40,15 @@ final class Download {
     private final Map<Peer.Node, Long> heardNanos = new HashMap<>();
 
     /// Keeps whichever chunks the file already has right.
-    Download(Manifest manifest, SnapshotFile file) {
+    ///
+    /// @param assembler takes the chunks as they come, which spares reading and hashing them a second time
+    Download(Manifest manifest, SnapshotFile file, @Nullable StateAssembler assembler) {
+        this.assembler = assembler;
         this.manifest = manifest;
         this.file = file;
         for (int index = 0; index < manifest.chunkCount(); index++) {
             byte[] stored = file.chunk(index).orElse(null);
-            if (stored == null || !manifest.isChunk(index, stored)) missing.set(index);
+            if (stored == null || !check(index, stored)) missing.set(index);
         }
     }
 
@@ -51,6 +58,11 @@ final class Download {
 
     SnapshotFile file() {
         return file;
+    }
+
+    @Nullable
+    StateAssembler assembler() {
+        return assembler;
     }
 
     long height() {
@@ -88,9 +100,16 @@ final class Download {
     /// missing. Returns the peers that sent a wrong one.
     List<Peer.Node> checkArrivals(Parallel parallel) {
         var isWrong = new boolean[arrivals.size()];
-        parallel.run(isWrong.length, i -> {
-            Arrival chunk = arrivals.get(i);
-            isWrong[i] = missing.get(chunk.index()) && !manifest.isChunk(chunk.index(), chunk.bytes());
+        // Copies of one chunk stay on one thread, since they go to the same place.
+        var copies = new ArrayList<>(IntStream.range(0, isWrong.length)
+                .boxed()
+                .collect(Collectors.groupingBy(i -> arrivals.get(i).index()))
+                .values());
+        parallel.run(copies.size(), group -> {
+            for (int i : copies.get(group)) {
+                Arrival chunk = arrivals.get(i);
+                isWrong[i] = missing.get(chunk.index()) && !check(chunk.index(), chunk.bytes());
+            }
         });
         var liars = new LinkedHashSet<Peer.Node>();
         for (int i = 0; i < isWrong.length; i++) {
@@ -99,6 +118,10 @@ final class Download {
         }
         arrivals.clear();
         return List.copyOf(liars);
+    }
+
+    private boolean check(int index, byte[] bytes) {
+        return assembler == null ? manifest.isChunk(index, bytes) : assembler.accept(index, bytes);
     }
 
     private void store(Arrival chunk) {

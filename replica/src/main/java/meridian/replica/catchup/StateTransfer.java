@@ -17,6 +17,7 @@ import meridian.replica.follower.FollowerStatus;
 import meridian.replica.follower.FollowerStatus.Phase;
 import meridian.replica.follower.Work;
 import meridian.replica.ledger.Manifest;
+import meridian.replica.ledger.StateAssembler;
 import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.SnapshotFile;
 import meridian.replica.storage.SnapshotStore;
@@ -27,16 +28,20 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The snapshot goes to disk beside the old state, which keeps replaying blocks unless the transfer is sure to end. So
 /// one that stalls costs little, one that is interrupted resumes, and one that completes is loaded like a node's own.
+/// Where the heap has room, the new state is put together meanwhile.
 final class StateTransfer {
     private static final System.Logger LOG = System.getLogger(StateTransfer.class.getName());
     private static final int MAX_PEERS = 4;
     private static final int TIMEOUT_PATIENCES = 4;
     /// Fetching and loading this many accounts takes about as long as replaying one operation.
-    private static final int ACCOUNTS_PER_WORK = 20;
+    private static final int ACCOUNTS_PER_WORK = 12;
     /// A watcher does not audit the blocks that it skips, so it skips only when it is much further behind.
     private static final int WATCHER_RELUCTANCE = 8;
     /// A download that would need more checks than this at its present pace is open to a better offer.
     private static final int CRAWL_CHECKS = 5;
+
+    /// A heap of this many states has room for the new one beside the old and a snapshot's copy, with all their hashes.
+    private static final int HEAP_IN_STATES = 6;
 
     private record Asked(Peer.Node peer, long height, long nanos) {}
 
@@ -125,7 +130,7 @@ final class StateTransfer {
         if (phase == Phase.DIVERGED || !context.follower().blocks().isOpen()) return;
         if (!lookedForDraft) resume();
         if (phase == Phase.FOLLOWING) measureReplay(context.status());
-        if (phase != Phase.LOADING) loadIfQuicker();
+        if (phase != Phase.LOADING) loadIfQuicker(null);
         long overdueNanos = loop.nanoTime() - TIMEOUT_PATIENCES * timeouts.patienceNanos();
         if (asked != null && asked.nanos() - overdueNanos < 0) {
             shunned.forLapse(asked.peer());
@@ -234,7 +239,9 @@ final class StateTransfer {
     }
 
     private void begin(Manifest manifest, SnapshotFile file) {
-        var started = new Download(manifest, file);
+        boolean hasRoom = context.status().phase() != Phase.LOADING
+                && context.platform().heapBytes() / HEAP_IN_STATES > manifest.stateBytes();
+        var started = new Download(manifest, file, hasRoom ? new StateAssembler(manifest) : null);
         LOG.log(
                 INFO,
                 "fetching {0,number,#} of the {1,number,#} chunks of the state at height {2,number,#}",
@@ -281,17 +288,17 @@ final class StateTransfer {
         download = null;
         progress = null;
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());
-        loadIfQuicker();
+        loadIfQuicker(done.assembler());
     }
 
     /// Replay may have come so close to a fetched snapshot that loading it would take longer.
-    private void loadIfQuicker() {
+    private void loadIfQuicker(@Nullable StateAssembler assembled) {
         FollowerStatus status = context.status();
         SnapshotOffer held = newestHeld();
         boolean canReplay = status.isFollowing() && !fetcher.nextBlockIsGone();
         if (held.height() <= status.executedHeight()) return;
-        if (!canReplay || held.work() - status.work() >= transferWork() / 2)
-            context.follower().jumpTo(held.height());
+        if (!canReplay || assembled != null || held.work() - status.work() >= transferWork() / 2)
+            context.follower().jumpTo(held.height(), assembled);
     }
 
     private SnapshotOffer newestHeld() {

@@ -28,6 +28,7 @@ import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.Snapshot;
+import meridian.replica.ledger.StateAssembler;
 import meridian.replica.membership.RulesVersion;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
@@ -91,7 +92,7 @@ public final class Follower implements Part {
         blocks.loop().post(() -> {
             blocks.open(epochs());
             learn(blocks.epochs());
-            recovery.begin();
+            recovery.begin(null);
         });
     }
 
@@ -127,13 +128,15 @@ public final class Follower implements Part {
 
     /// Replaces the state with the newest snapshot, which has this height, unless execution has reached it
     /// meanwhile.
-    public void jumpTo(long snapshotHeight) {
+    ///
+    /// @param assembled those of its chunks that are in memory already
+    public void jumpTo(long snapshotHeight, @Nullable StateAssembler assembled) {
         jumpHeight = snapshotHeight;
         execute(() -> {
             jumpHeight = 0;
             if (!recovery.isReplayingBelow(snapshotHeight) && !pipeline.unloadFor(snapshotHeight)) return;
             recovery.cancel();
-            recovery.begin();
+            recovery.begin(assembled);
         });
     }
 

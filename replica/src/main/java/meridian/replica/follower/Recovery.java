@@ -10,6 +10,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.SnapshotLoader.Base;
 import meridian.replica.ledger.Ledger;
+import meridian.replica.ledger.StateAssembler;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Anchors;
 import meridian.replica.storage.BlockStore;
@@ -39,13 +40,13 @@ final class Recovery {
     }
 
     /// Any thread.
-    void begin() {
+    void begin(@Nullable StateAssembler assembled) {
         new SnapshotLoader(
                         platform,
                         follower,
                         base -> follower.execute(() -> replayFrom(base)),
                         () -> follower.execute(this::beginAtGenesis))
-                .begin();
+                .begin(assembled);
     }
 
     /// Gives up the replay under way, so that its state can be freed. On the execution loop.

@@ -29,9 +29,10 @@ final class SnapshotLoader {
 
     private record Load(SnapshotFile file, Manifest manifest, StateAssembler assembler) {
         boolean accept(int index) {
-            return file.chunk(index)
-                    .filter(bytes -> assembler.accept(index, bytes))
-                    .isPresent();
+            return assembler.has(index)
+                    || file.chunk(index)
+                            .filter(bytes -> assembler.accept(index, bytes))
+                            .isPresent();
         }
     }
 
@@ -50,13 +51,17 @@ final class SnapshotLoader {
     }
 
     /// Any thread.
-    void begin() {
-        store.loop().post(() -> store.newest().ifPresentOrElse(file -> step(file, () -> open(file)), noSnapshot));
+    ///
+    /// @param assembled what a state transfer has put together of its snapshot, if anything
+    void begin(@Nullable StateAssembler assembled) {
+        store.loop()
+                .post(() ->
+                        store.newest().ifPresentOrElse(file -> step(file, () -> open(file, assembled)), noSnapshot));
     }
 
     private void step(SnapshotFile file, Runnable work) {
         if (store.newest().filter(file::equals).isEmpty()) {
-            begin();
+            begin(null);
             return;
         }
         try {
@@ -64,14 +69,16 @@ final class SnapshotLoader {
         } catch (MalformedException e) {
             LOG.log(WARNING, "dropping the snapshot of height {0,number,#}: {1}", file.height(), e.getMessage());
             store.discard(file.height());
-            begin();
+            begin(null);
         }
     }
 
-    private void open(SnapshotFile file) {
+    private void open(SnapshotFile file, @Nullable StateAssembler assembled) {
         follower.verify(file.manifest().anchor());
         Manifest manifest = follower.manifestIn(file.manifest());
-        loadFrom(new Load(file, manifest, new StateAssembler(manifest)), 0);
+        var assembler =
+                assembled != null && assembled.height() == file.height() ? assembled : new StateAssembler(manifest);
+        loadFrom(new Load(file, manifest, assembler), 0);
     }
 
     private void loadFrom(Load load, int first) {

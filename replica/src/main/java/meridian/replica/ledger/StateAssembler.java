@@ -21,6 +21,14 @@ public final class StateAssembler {
         this.accepted = new boolean[manifest.chunkCount()];
     }
 
+    public long height() {
+        return manifest.height();
+    }
+
+    public boolean has(int index) {
+        return accepted[index];
+    }
+
     /// Keeps the chunk if it is the right one, and says whether it is. The ledger then owns the array. Different
     /// indexes may be given on several threads at once.
     public boolean accept(int index, byte[] bytes) {

@@ -22,6 +22,11 @@ public interface Platform {
         return null;
     }
 
+    /// The most that its heap may grow to.
+    default long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
     /// Unpredictable in production, so fit for keys and nonces; seeded in the simulator.
     RandomGenerator random();
 
