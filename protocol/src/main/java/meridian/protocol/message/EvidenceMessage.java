@@ -9,7 +9,6 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
-import meridian.protocol.vote.Statement;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
@@ -117,15 +116,12 @@ public sealed interface EvidenceMessage extends Message {
         }
 
         static Decisions read(Reader in) {
-            return new Decisions(in.list(MAX_DECISIONS, each -> Certificate.read(each, Statement.VARIANTS::read)));
+            return new Decisions(in.list(MAX_DECISIONS, Certificate::readAny));
         }
 
         @Override
         public void write(Writer out) {
-            out.list(certificates, (to, certificate) -> {
-                Statement.VARIANTS.write(to, certificate.statement());
-                to.list(certificate.signatures());
-            });
+            out.list(certificates, Certificate::writeAny);
         }
     }
 

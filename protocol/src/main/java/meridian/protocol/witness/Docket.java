@@ -21,6 +21,9 @@ final class Docket {
 
     private static final int ROUNDS_KEPT = 2;
 
+    /// A bank can open any number of sessions, and has two gateways.
+    private static final int ROOMS_EACH_BANK = 3;
+
     private record Shown(List<Certificate<?>> certificates, long round) {}
 
     private final Charges charges;
@@ -36,7 +39,12 @@ final class Docket {
 
     void heard(Peer from, List<Certificate<?>> certificates) {
         int room = senders.isMember(from) ? EvidenceMessage.MAX_DECISIONS : Inquest.SHOWN_EACH_ROUND;
+        byPeer.remove(from);
         byPeer.put(from, new Shown(certificates.stream().limit(room).toList(), round));
+        List<Peer> sessions = byPeer.keySet().stream()
+                .filter(peer -> peer.principal().equals(from.principal()))
+                .toList();
+        if (sessions.size() > ROOMS_EACH_BANK) byPeer.remove(sessions.getFirst());
     }
 
     /// The valid ones among those that are wanted, by who showed them.

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Convictions;
 import meridian.protocol.evidence.LedgerFork;
@@ -98,12 +100,25 @@ final class Inquest {
                 .toList();
         if (!epochs.isEmpty()) {
             show(open);
-            var _ = docket.select((_, statement) -> epochs.contains(statement.epoch()), held);
+            addDecisionsOfMembers(epochs, held);
             List<Certificate<?>> decisions = List.copyOf(held.values());
             if (charges.standingFork() == null) findFork(decisions);
             errands.add(this, this, done -> inquire(epochs, decisions, done));
         }
         docket.endRound(held);
+    }
+
+    /// A member's own comes first in what it shows. Any others could only make the host read its disk for nothing.
+    private void addDecisionsOfMembers(Set<Long> epochs, Map<Statement, Certificate<?>> held) {
+        var heard = new HashSet<Map.Entry<Peer, Long>>();
+        var _ = docket.select(
+                (from, statement) -> epochs.contains(statement.epoch())
+                        && from instanceof Peer.Node(String name)
+                        && requireNonNull(charges.epochs().committeeOf(statement.epoch()))
+                                        .seatOf(name)
+                                != Committee.NO_SEAT
+                        && heard.add(Map.entry(from, statement.epoch())),
+                held);
     }
 
     private Stream<Certificate<?>> forkedEarly() {

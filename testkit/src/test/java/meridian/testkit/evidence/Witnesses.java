@@ -7,11 +7,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
+import meridian.protocol.evidence.Records;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
@@ -37,10 +43,12 @@ final class Witnesses {
     private final Map<Peer, Party> parties = new LinkedHashMap<>();
     private long lives;
 
-    final class Party implements Host {
+    final class Party implements Host, Records {
         final List<Charge> charges = new ArrayList<>();
         final List<Long> recalls = new ArrayList<>();
         final Map<Long, Certificate<Commit>> stored = new HashMap<>();
+        final List<BlockHeader> log = new ArrayList<>();
+        final List<BlockHeader> unlogged = new ArrayList<>();
         final List<Peer.Node> audience;
         final Peer peer;
         final Witness witness;
@@ -53,6 +61,9 @@ final class Witnesses {
 
         @Nullable
         LedgerFork fork;
+
+        @Nullable
+        Certificate<?> decision;
 
         boolean cutOff;
         long sentBytes;
@@ -120,6 +131,29 @@ final class Witnesses {
                 if (certificate != null) witness.recalled(certificate.statement(), certificate);
                 done.run();
             });
+        }
+
+        @Override
+        public void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
+            reader.accept(this, height -> height <= log.size() ? log.get((int) height - 1) : null);
+        }
+
+        @Override
+        public @Nullable Certificate<?> decision(long epoch) {
+            return decision;
+        }
+
+        @Override
+        public @Nullable BlockHeader header(Hash block) {
+            return unlogged.stream()
+                    .filter(header -> header.hash().equals(block))
+                    .findFirst()
+                    .orElse(null);
+        }
+
+        @Override
+        public @Nullable Opening opening(Hash lineage) {
+            return null;
         }
 
         @Override

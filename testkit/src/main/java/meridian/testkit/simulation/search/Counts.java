@@ -74,6 +74,8 @@ public record Counts(Map<Measure, Long> values) {
         LIARS_LARGEST_LOG_KIB(Math::max),
         /// Those that showed rival proposals.
         LIARS_PROVED(Long::sum),
+        /// From the return of power after a fork, to f+1 proofs and the halt on every honest node.
+        SLOWEST_FORK_PROOFS_MS(Math::max),
         /// Outages after which a quorum of the new committee alone was not enough.
         OUTAGES_INSIDE_A_HANDOVER(Long::sum),
         /// From the start of every node to the end of a convicted member's last epoch.

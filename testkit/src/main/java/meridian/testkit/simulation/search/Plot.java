@@ -3,6 +3,7 @@ package meridian.testkit.simulation.search;
 import java.util.Locale;
 import java.util.function.Supplier;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.search.fork.ForkRun;
 
 /// The stories that a seed tells, each on a consortium of its own.
 public enum Plot {
@@ -10,7 +11,8 @@ public enum Plot {
     LIARS,
     OUTAGE,
     CEREMONY,
-    OPENINGS;
+    OPENINGS,
+    FORKS;
 
     /// Runs a seed to its end.
     ///
@@ -28,6 +30,10 @@ public enum Plot {
             }
             case OPENINGS -> {
                 var run = new OpeningsRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case FORKS -> {
+                var run = new ForkRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OUTAGE -> {
