@@ -19,7 +19,7 @@ import meridian.protocol.wire.Writer;
 /// @param results the certificates that its gateways hold, and those on which its member decided
 /// @param headers join those to its blocks, where it lacks the batches
 /// @param trails lead from its member's lock to its tip
-/// @param blocks are all that its member has stored, but for the report's tail
+/// @param blocks are those that its member has backed, but for the report's tail
 public record Backing(
         List<Certificate<Vote>> votes,
         List<ResultCertificate> results,

@@ -1,5 +1,8 @@
 package meridian.replica.signing;
 
+import java.util.LinkedHashSet;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.chain.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Block;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// @param votes and `results` are its held lock, and the certificates on which it decided
 /// @param headers lead up to the last of those, which may be above its blocks
 /// @param trail from its held lock, or below, to its tip
-/// @param blocks all that it has voted for or stored, since a gateway may present a certificate for any
+/// @param blocks under its held lock and its tip, and the last that it voted for, whose certificate a bank may hold
 public record BackedBlocks(
         List<Certificate<Vote>> votes,
         List<ResultCertificate> results,
@@ -55,10 +58,24 @@ public record BackedBlocks(
                         header.height() > height && header.version() > 1 && contents.whole(header.hash()) == null)
                 .map(BlockHeader::compact)
                 .toList();
-        List<Block> blocks = journaled.stream()
-                .filter(block -> block.height() > height)
-                .distinct()
-                .toList();
-        return new BackedBlocks(votes, results, headers, marks.locks().trail(), blocks);
+        Trail trail = marks.locks().trail();
+        var tops = new ArrayList<Hash>();
+        votes.forEach(vote -> tops.add(vote.statement().block()));
+        if (trail != null) tops.add(trail.tip().block());
+        return new BackedBlocks(votes, results, headers, trail, worthReporting(tops, height, journaled));
+    }
+
+    /// Every view that failed has left its blocks in the journal, so a long stall leaves more than a report can hold.
+    static List<Block> worthReporting(List<Hash> tops, long height, List<Block> journaled) {
+        var chosen = new LinkedHashSet<Block>();
+        tops.forEach(top -> chosen.addAll(DecidedBlocks.leadingTo(top, height, journaled)));
+        long bytes = 0;
+        for (Block block : journaled.reversed()) {
+            if (block.height() <= height) continue;
+            bytes += block.sizeBytes() + block.header().actBytes();
+            if (bytes > Limits.UNCERTIFIED_BYTES) break;
+            chosen.add(block);
+        }
+        return List.copyOf(chosen);
     }
 }
