@@ -1,14 +1,14 @@
 package meridian.replica.signing;
 
-import java.util.LinkedHashSet;
-import meridian.protocol.crypto.Hash;
-import meridian.protocol.chain.Limits;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.CompactHeader;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.chain.Trail;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Result;

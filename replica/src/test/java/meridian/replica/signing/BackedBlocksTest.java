@@ -24,6 +24,7 @@ class BackedBlocksTest {
 
         var expected = new ArrayList<>(journaled.reversed().subList(0, fitting));
         expected.addAll(List.of(below, locked));
-        assertEquals(Set.copyOf(expected), Set.copyOf(BackedBlocks.worthReporting(List.of(locked.hash()), 10, journaled)));
+        assertEquals(
+                Set.copyOf(expected), Set.copyOf(BackedBlocks.worthReporting(List.of(locked.hash()), 10, journaled)));
     }
 }

@@ -12,6 +12,7 @@ import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.vote.Vote;
+import meridian.replica.restart.Dropped;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
@@ -83,11 +84,18 @@ final class CeremonyRun {
         if (dice.nextBoolean())
             consortium.banks().forEach(bank -> bank.gateways().forEach(SimGateway::wipe));
         var counts = new EnumMap<>(Map.of(Measure.RESTART_CEREMONIES, 1L));
+        if (owed.certified().stream().anyMatch(result -> result.height() > consortium.height()))
+            counts.put(Measure.RESTARTS_OVER_EARLY_CERTIFICATES, 1L);
         if (ceremony.hold()) {
             var deadline = consortium.within(Recovery.PROMISED.multipliedBy(3));
             consortium.nodes().forEach(deadline::awaitCaughtUp);
             deadline.awaitAnswers(traffic.pending());
         }
+        counts.put(
+                Measure.DISPUTED_BLOCKS,
+                ceremony.plan().dropped().stream()
+                        .filter(dropped -> dropped.reason() == Dropped.Reason.DISPUTED)
+                        .count());
         counts.put(Measure.FINGERPRINT, consortium.network().fingerprint());
         return new Counts(counts);
     }

@@ -57,6 +57,10 @@ public record Counts(Map<Measure, Long> values) {
         /// Those among them of a gateway's key.
         GATEWAY_KEYS(Long::sum),
         RESTART_CEREMONIES(Long::sum),
+        /// Those among them at which some block had only an early certificate.
+        RESTARTS_OVER_EARLY_CERTIFICATES(Long::sum),
+        /// Named by a restart's plan as perhaps void.
+        DISPUTED_BLOCKS(Long::sum),
         /// Blocks of 1 MiB or more, which only a backlog makes.
         FULL_BLOCKS(Long::sum),
         SUSPENSIONS(Long::sum),
