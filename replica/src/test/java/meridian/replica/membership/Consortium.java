@@ -45,7 +45,7 @@ import meridian.protocol.wire.Reader;
 
 /// Fourteen banks with all their keys, and a membership state that the test drives block by block. Bank `B01` runs
 /// `node-1`, and so on; the first seven hold the seats.
-final class Consortium {
+public final class Consortium {
     static final Ed25519 SCHEME = Ed25519.SCHEME;
 
     private final SplittableRandom random;
@@ -70,6 +70,10 @@ final class Consortium {
         genesis = Genesis.found("EUR", 2, new OpeningState(0, 0, Hash.ZERO), Parameters.defaults(), founders, SCHEME);
         domain = genesis.domain(SCHEME);
         state = MembershipState.of(genesis, SCHEME);
+    }
+
+    public static Roster anyRoster() {
+        return new Consortium(1).genesis.roster();
     }
 
     /// Puts the ledger under version 1 of the rules, as one that the first release founded.
