@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.List;
-import java.util.SplittableRandom;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.crypto.Hash;
@@ -14,7 +13,8 @@ import meridian.replica.pool.Batches;
 import org.junit.jupiter.api.Test;
 
 class BlockTreeTest {
-    private final Executed root = new Executed(0, Hash.ZERO, 0, Batches.headsAfter(1, List.of()), Consortium.anyRoster());
+    private final Executed root =
+            new Executed(0, Hash.ZERO, 0, Batches.headsAfter(1, List.of()), Consortium.anyRoster());
     private final BlockTree tree = new BlockTree(new BatchPool(), root, 2000);
     private final ChainEnd start = ChainEnd.ofEpoch(Batches.committee(4), Hash.ZERO);
 

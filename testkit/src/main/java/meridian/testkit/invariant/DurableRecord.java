@@ -4,6 +4,7 @@ import static meridian.testkit.invariant.Promise.DURABLE_BEFORE_SIGNED;
 
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.Loop;
@@ -43,6 +44,14 @@ public final class DurableRecord {
                         () -> vote + " left before its block was synced");
             }
         });
+    }
+
+    /// Fails unless the record has this block, which a vote that is leaving builds on.
+    public static void requireHolds(Disk durable, SigningDomain domain, Hash inherited) {
+        new Journal(new Immediate(durable), domain.scheme(), SEGMENT_BYTES)
+                .open(record -> DURABLE_BEFORE_SIGNED.require(
+                        record.blocks().stream().anyMatch(block -> block.hash().equals(inherited)),
+                        () -> "a view's first vote left before its base " + inherited + " was synced"));
     }
 
     /// Runs each task as it is posted.

@@ -82,7 +82,9 @@ class OpeningsTest {
         loseAllVotesOfTheFirstView();
         members.getFirst().corrupt(new Equivocator());
         nextBlock();
-        consortium.network().delay(Plots.fromAnyOf(members.subList(5, 7)).and(sent -> sent.carries(Nullified.class)), ofMillis(30));
+        consortium
+                .network()
+                .delay(Plots.fromAnyOf(members.subList(5, 7)).and(sent -> sent.carries(Nullified.class)), ofMillis(30));
         endTheFirstView();
 
         assertServes(consortium);
@@ -102,7 +104,9 @@ class OpeningsTest {
                 .drop(Plots.toAnyOf(members.subList(4, 6))
                         .and(sent -> sent.carries(Nullified.class)
                                 || (sent.message() instanceof Heartbeat beat && beat.suspects())));
-        var doubts = consortium.network().spreadDoubt(Plots.toAnyOf(members.subList(4, 6)).negate());
+        var doubts = consortium
+                .network()
+                .spreadDoubt(Plots.toAnyOf(members.subList(4, 6)).negate());
         consortium.await("another view", () -> consortium.view() > 1);
         doubts.end();
 
@@ -175,7 +179,9 @@ class OpeningsTest {
             Nullified lie = leader.lie;
             if (!(message instanceof Nullified truth)) hands.send(to, message);
             else if (lie == null) hands.after(ofMillis(1), () -> outgoing(to, message, hands));
-            else hands.send(to, new Nullified(hands.sign(truth.vote(), lie.vote().statement()), lie.lock(), lie.trail()));
+            else
+                hands.send(
+                        to, new Nullified(hands.sign(truth.vote(), lie.vote().statement()), lie.lock(), lie.trail()));
         }
     }
 }

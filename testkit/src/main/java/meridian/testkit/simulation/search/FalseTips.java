@@ -66,6 +66,7 @@ final class FalseTips {
 
     private final Committee committee;
     private final Dice dice;
+    private final TipLie favourite;
     private final Map<Integer, Key> keys = new HashMap<>();
     private final Map<Hash, BlockHeader> headers = new HashMap<>();
     private final List<BlockHeader> proposed = new ArrayList<>();
@@ -77,6 +78,7 @@ final class FalseTips {
     FalseTips(Committee committee, Dice dice) {
         this.committee = committee;
         this.dice = dice;
+        favourite = dice.pick(List.of(TipLie.values()));
     }
 
     Adversary newLiar() {
@@ -85,7 +87,10 @@ final class FalseTips {
 
     private Scheme schemeOf(long view) {
         return schemes.computeIfAbsent(
-                view, _ -> new Scheme(dice.pick(List.of(TipLie.values())), dice.pick(List.of(OpeningLie.values()))));
+                view,
+                _ -> new Scheme(
+                        dice.nextBoolean() ? favourite : dice.pick(List.of(TipLie.values())),
+                        dice.chance(0.3) ? OpeningLie.ANY_QUORUM : dice.pick(List.of(OpeningLie.values()))));
     }
 
     private void note(Message message) {

@@ -5,12 +5,12 @@ import static java.time.Duration.ofMillis;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -19,7 +19,9 @@ import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.ViewOpened;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Vote;
+import meridian.replica.signing.SigningRecord;
 import meridian.replica.timing.Span;
+import meridian.testkit.invariant.DurableRecord;
 import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -41,10 +43,10 @@ final class OpeningsRun {
     private final Dice dice;
     private final Consortium consortium;
     private final Map<Measure, Long> counts = new EnumMap<>(Measure.class);
-    private final Set<Hash> firstBlocks = new HashSet<>();
+    private final Map<Hash, Opening> openings = new HashMap<>();
     private final List<SimNode> honest = new ArrayList<>();
 
-    /// What befalls the next honest proposer of a block that matches.
+    /// The next honest proposer of a block that matches this meets with a fault.
     private Predicate<BlockHeader> isFateful = _ -> false;
 
     OpeningsRun(long seed) {
@@ -70,6 +72,7 @@ final class OpeningsRun {
         if (dice.chance(0.8)) recruitLiars();
         consortium.network().tap((machine, message) -> {
             if (message instanceof Proposal(var header, var _)) watch(machine, header);
+            if (message instanceof Voted(var vote)) requireBaseIsSynced(machine, vote.statement());
         });
         var traffic = consortium.startTraffic(60);
         for (int round = 0; round < ROUNDS; round++) endAView();
@@ -93,7 +96,7 @@ final class OpeningsRun {
     private void recruitLiars() {
         var scheme = new FalseTips(consortium.committee(), dice.fork());
         int faults = consortium.committee().faults();
-        int from = dice.nextInt(honest.size() - faults);
+        int from = dice.nextBoolean() ? 0 : dice.nextInt(honest.size() - faults);
         List<SimNode> liars =
                 dice.chance(0.8) ? List.copyOf(honest.subList(from, from + faults)) : dice.some(faults, honest);
         liars.forEach(liar -> liar.corruptForGood(scheme::newLiar));
@@ -130,9 +133,10 @@ final class OpeningsRun {
 
     private void watch(String machine, BlockHeader header) {
         SimNode proposer = consortium.node(machine);
-        if (!honest.contains(proposer)) return;
         Opening opening = header.descent().opening();
-        if (opening != null && firstBlocks.add(header.hash())) {
+        boolean isNew = opening != null && openings.put(header.hash(), opening) == null;
+        if (!honest.contains(proposer)) return;
+        if (opening != null && isNew) {
             counts.merge(Measure.BASES_ABOVE_THE_ANCHOR, opening.support().base() == null ? 0L : 1L, Long::sum);
             counts.merge(Measure.SPLIT_OPENINGS, opening.support().splitters().isEmpty() ? 0L : 1L, Long::sum);
         }
@@ -140,6 +144,15 @@ final class OpeningsRun {
         isFateful = _ -> false;
         if (header.descent().endsTurn()) refuseOwnBlock(proposer);
         else consortium.after(Duration.ofNanos(200_000), () -> returnUnaware(proposer));
+    }
+
+    private void requireBaseIsSynced(String machine, Vote vote) {
+        Opening opening = vote.kind() == Vote.Kind.NOTARIZE ? openings.get(vote.block()) : null;
+        CompactHeader base = opening == null ? null : opening.support().base();
+        SimNode voter = consortium.node(machine);
+        if (base != null && base.height() > consortium.checker().certifiedHeight() && honest.contains(voter))
+            DurableRecord.requireHolds(
+                    voter.disk().durableCopyOf(SigningRecord.FOLDER), consortium.domain(), base.hash());
     }
 
     /// Its clock jumps back, so it does not vote for the block that it has just proposed.
