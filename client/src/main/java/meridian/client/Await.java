@@ -10,7 +10,7 @@ public enum Await {
     COMMIT;
 
     /// For a caller who does not say.
-    public static final Await DEFAULT = COMMIT;
+    public static final Await DEFAULT = FIRST;
 
     /// The stable spelling in APIs.
     public String label() {

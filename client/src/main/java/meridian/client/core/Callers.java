@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import meridian.client.Basis;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ final class Callers {
     private final Loop loop;
     private final Supplier<String> whyUnanswered;
     private final Untold untold = new Untold();
+    private final Wishes wishes;
     private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
     private int operations;
@@ -27,11 +29,16 @@ final class Callers {
     /// @param whyUnanswered the reason to give those whose time runs out
     Callers(Loop loop, Supplier<String> whyUnanswered) {
         this.loop = loop;
+        wishes = new Wishes(loop::nanoTime);
         this.whyUnanswered = whyUnanswered;
     }
 
     Untold untold() {
         return untold;
+    }
+
+    Wishes wishes() {
+        return wishes;
     }
 
     /// Safe on any thread.
@@ -40,7 +47,9 @@ final class Callers {
     }
 
     /// Counts the stages of that many of a submission's operations, whose certificate has just been verified.
-    void certified(Submission submission, int count, long sealedNanos, long signedNanos) {
+    void certified(Submission submission, int count, Basis basis, long sealedNanos, long signedNanos) {
+        wishes.needed(basis);
+        if (basis == Basis.COMMIT && submission.await() == Await.FIRST) wishes.needed(Basis.LOCKED);
         stages.add(count, submission.calledNanos(), sealedNanos, signedNanos, loop.nanoTime());
     }
 
@@ -90,6 +99,7 @@ final class Callers {
     private void count(Submission submission, int sign) {
         operations += sign * submission.size();
         if (submission.await() == Await.FIRST) takingEarly += sign;
+        else wishes.needed(Basis.COMMIT);
     }
 
     private void sweepBy(long deadlineNanos) {

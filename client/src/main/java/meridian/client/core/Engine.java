@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import meridian.client.Basis;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private final EarlyCertificates early;
     private final Results results;
     private final Assembler assembler;
+    private final Wishes wishes;
     private final Spare spare;
     private final Guests guests;
     private volatile GatewayStatus status;
@@ -71,6 +73,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         fitness = new Fitness(environment, certificates);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, fitness, queries, proven, this);
         early = new EarlyCertificates(environment, certificates, floor, queries, this);
+        wishes = tenure.writes().callers().wishes();
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
         spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, this::readHead);
@@ -276,7 +279,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     private void afterCalls() {
+        reviewWishes();
         tenure.outbox().flush();
+    }
+
+    private void reviewWishes() {
+        if (receipts.awaitCommits() || tenure.outbox().isHalfFull()) wishes.needed(Basis.COMMIT);
+        if (wishes.haveGrown()) subscribe(nodes.members());
     }
 
     private void failReads() {
@@ -311,15 +320,14 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     private void sendSubscribe(List<Peer.Node> members) {
-        environment
-                .network()
-                .broadcast(
-                        members,
-                        new ClientMessage.Subscribe(certificates.epochs().epoch()));
+        long epoch = certificates.epochs().epoch();
+        environment.network().broadcast(members, members.equals(nodes.members()) ? wishes.renew(epoch) : wishes.repeat(epoch));
     }
 
     private void tick() {
         assembler.expire();
+        wishes.tick(tenure.chain().length());
+        reviewWishes();
         early.tick();
         receipts.review();
         balances.expire();

@@ -113,6 +113,11 @@ final class Outbox {
                 && now - landedNanos < LONGEST_QUEUEING_NANOS / 2;
     }
 
+    /// Whether the window may soon hold up what is queued.
+    boolean isHalfFull() {
+        return 2 * inFlight.size() >= settings.windowBatches() || 2 * inFlightBytes >= Limits.WINDOW_BYTES;
+    }
+
     int batchesInFlight() {
         return inFlight.size();
     }

@@ -168,7 +168,7 @@ final class Parcel {
         earlyNanos = callers.nanoTime();
         List<Run> answered = answerRuns(proven, basis);
         for (Run run : answered) answeredEarly += run.length;
-        hand(answered, callers);
+        hand(answered, basis, callers);
     }
 
     /// The early certificate has been declared void.
@@ -186,7 +186,7 @@ final class Parcel {
         untold.set(0, count);
         untold.andNot(told);
         callers.untold().add(proven.result().height(), proven.result().firstIndex(), untold);
-        hand(answered, callers);
+        hand(answered, Basis.COMMIT, callers);
     }
 
     private List<Run> answerRuns(Link proven, Basis basis) {
@@ -207,9 +207,9 @@ final class Parcel {
         told.set(slot);
     }
 
-    private void hand(List<Run> answered, Callers callers) {
+    private void hand(List<Run> answered, Basis basis, Callers callers) {
         for (Run run : answered) {
-            callers.certified(run.submission, run.length, sealedNanos, signedNanos);
+            callers.certified(run.submission, run.length, basis, sealedNanos, signedNanos);
             if (run.submission.isAnswered()) callers.update(run.submission);
         }
     }

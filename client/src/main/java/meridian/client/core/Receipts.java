@@ -64,6 +64,10 @@ final class Receipts {
         fetchMore();
     }
 
+    boolean awaitCommits() {
+        return !ahead.isEmpty();
+    }
+
     void failAll(String cause) {
         waiting.addAll(ahead);
         ahead.clear();

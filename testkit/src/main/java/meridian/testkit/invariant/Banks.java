@@ -80,6 +80,11 @@ public final class Banks {
         return answer.height();
     }
 
+    /// The highest height that any bank has been answered from an early certificate.
+    public long highestEarly() {
+        return highestEarly;
+    }
+
     /// A gateway is putting a batch of this height into its index of ids.
     public void indexed(String gateway, long height) {
         ONLY_FINAL_IS_SEEN.require(

@@ -111,7 +111,7 @@ public final class SimBank {
     }
 
     long ledgerHeight() {
-        return world.checker().certifiedHeight();
+        return Math.max(world.checker().certifiedHeight(), world.checker().banks().highestEarly());
     }
 
     @Override

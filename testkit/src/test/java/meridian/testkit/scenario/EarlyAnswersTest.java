@@ -37,6 +37,10 @@ class EarlyAnswersTest {
     private final SimGateway gateway = alice.bank().gateway();
     private final Operation transfer = transferOf(60);
 
+    EarlyAnswersTest() {
+        consortium.runFor(ofMillis(200));
+    }
+
     @Test
     void anEarlyAnswerIsReplayedAndLookedUpWhileNoCommitCertificateExists() {
         withholdCommits(_ -> true);
@@ -63,7 +67,7 @@ class EarlyAnswersTest {
 
         stall.end();
         assertEquals(replayOf(first, Basis.COMMIT), await(patient));
-        assertEquals(List.of(), storedEarly());
+        consortium.await("the certificate is settled", () -> storedEarly().isEmpty());
     }
 
     @Test
@@ -148,13 +152,10 @@ class EarlyAnswersTest {
     void aGatewayThatCanStoreNoMoreEarlyCertificatesAnswersFromNoMore() {
         Interference loss = withholdCommits(envelope -> envelope.isTo(gateway));
         var answers = new ArrayList<CompletableFuture<Answer>>();
-        for (int i = 0; i < 40; i++) {
-            answers.add(send(transferOf(1), Await.FIRST));
-            consortium.runFor(ofMillis(30));
-        }
-        long early = answers.stream().filter(CompletableFuture::isDone).count();
-        assertTrue(early < answers.size());
-        assertEquals(early, storedEarly().size());
+        do answers.add(send(transferOf(1), Await.FIRST));
+        while (consortium.runUntil(ofMillis(200), answers.getLast()::isDone) && answers.getLast().join().isApplied());
+        assertFalse(answers.getLast().isDone());
+        assertEquals(answers.size() - 1, storedEarly().size());
 
         loss.end();
         answers.forEach(answer -> assertEquals(Status.APPLIED, await(answer).status()));

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import meridian.replica.restart.Backing;
+import meridian.replica.restart.Report;
+import meridian.protocol.proof.EpochChain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +92,7 @@ class FalseEarlyCertificateTest {
         consortium.runFor(ofSeconds(1));
         consortium.hosts().forEach(Host::kill);
         consortium.voters().subList(0, 3).forEach(SimNode::wipe);
-        assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
+        assertTrue(new Ceremony(consortium, consortium.newDice()).reporting(FalseEarlyCertificateTest::withoutCertificates).hold());
         consortium.startAll();
 
         consortium.awaitCertificate(alice.pay(bob, 1));
@@ -107,7 +110,7 @@ class FalseEarlyCertificateTest {
     private void assertHaltsAndPublishes() {
         consortium.await("the halt", () -> gateway.core().status().state() == GatewayState.HALTED);
         consortium.await("the fork is shown", () -> !published.isEmpty());
-        assertTrue(published.getFirst().isValid(consortium.domain(), consortium.committee()));
+        assertTrue(published.getFirst().isValid(EpochChain.of(consortium.domain(), consortium.committee())));
     }
 
     private CompletableFuture<Answer> payAndWait() {
@@ -137,6 +140,12 @@ class FalseEarlyCertificateTest {
     private Signed<Outcome> signed(Outcome outcome, int seat) {
         var key = FakeSignatures.signerOf(consortium.committee().member(seat).votingKey());
         return new Signed<>(outcome, seat, consortium.domain().sign(key, outcome));
+    }
+
+    private static Report withoutCertificates(Report report) {
+        Backing all = report.backing();
+        var less = new Backing(all.votes(), List.of(), all.headers(), all.trails(), all.blocks());
+        return new Report(report.bank(), report.timeMillis(), report.certificate(), report.tail(), less, report.offers());
     }
 
     private static Outcome voted(Outcome real) {

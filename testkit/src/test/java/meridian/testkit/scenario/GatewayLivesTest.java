@@ -309,7 +309,7 @@ class GatewayLivesTest {
 
     /// Bob's own gateway has not seen the payments' heights, so it has to be given one.
     private long paidToBob() {
-        long height = consortium.height();
+        long height = Math.max(consortium.height(), consortium.checker().banks().highestEarly());
         return bob.bank()
                 .awaitRead(gateway -> gateway.balance(bob.id(), height))
                 .state()
