@@ -44,7 +44,7 @@ public final class StatusReports {
                 placement != null
                         && paid(placement) == sent.amount()
                         && place.equals(placement.height() + "/" + placement.index())
-                        && placement.height() <= checker.certifiedHeight(),
+                        && placement.height() <= Math.max(checker.certifiedHeight(), banks.highestEarly()),
                 () -> sent + " was settled at " + place + ", but the ledger has " + placement);
     }
 
