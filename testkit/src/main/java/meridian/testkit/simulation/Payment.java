@@ -60,7 +60,7 @@ public final class Payment {
     }
 
     public Payment retryAt(SimGateway gateway) {
-        gateway.submit(group);
+        gateway.submit(group, bank.await());
         return this;
     }
 

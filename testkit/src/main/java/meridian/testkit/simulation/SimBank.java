@@ -1,5 +1,6 @@
 package meridian.testkit.simulation;
 
+import meridian.client.Await;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -19,6 +20,7 @@ public final class SimBank {
     private final Dice dice;
     private final List<SimGateway> gateways = new ArrayList<>();
     private SimGateway gateway;
+    private Await await = Await.DEFAULT;
 
     SimBank(World world, int index, int site) {
         this.world = world;
@@ -51,6 +53,15 @@ public final class SimBank {
 
     public List<SimGateway> gateways() {
         return List.copyOf(gateways);
+    }
+
+    /// Its payments wait for this certificate from now on.
+    public void waitFor(Await certificate) {
+        await = certificate;
+    }
+
+    Await await() {
+        return await;
     }
 
     /// Starts a spare on another machine, with an empty disk.
@@ -96,7 +107,7 @@ public final class SimBank {
             payments.add(group.getLast());
             if (!(operation instanceof Operation.Transfer transfer && transfer.linked())) group = new ArrayList<>();
         }
-        chosen.submit(payments);
+        chosen.submit(payments, await);
         return payments;
     }
 

@@ -174,12 +174,12 @@ public final class SimGateway extends Host {
                 (read, feed) -> read.found(fromHeight, feed));
     }
 
-    void submit(List<Payment> payments) {
+    void submit(List<Payment> payments, Await await) {
         List<Operation> operations = payments.stream().map(Payment::operation).toList();
         List<Consumer<Answer>> checks =
-                operations.stream().map(each -> arrived(each, Await.DEFAULT)).toList();
+                operations.stream().map(each -> arrived(each, await)).toList();
         payments.forEach(Payment::called);
-        call(gateway -> gateway.submit(operations, CALL_TIMEOUT), answers -> {
+        call(gateway -> gateway.submit(operations, await, CALL_TIMEOUT), answers -> {
             for (int i = 0; i < payments.size(); i++) {
                 Answer answer = answers == null ? NO_ANSWER : answers.get(i);
                 checks.get(i).accept(answer);

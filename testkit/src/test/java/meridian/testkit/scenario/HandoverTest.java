@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import meridian.client.Await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,6 +52,8 @@ class HandoverTest {
 
     @Test
     void aSwapAddsThreeTripsToTheLongestWait() {
+        // The blocks around a handover get no early certificates, so the calm wait to compare with is for COMMITs.
+        consortium.banks().forEach(bank -> bank.waitFor(Await.COMMIT));
         Duration ended = await(HandoverTest::proposesAnAct).at();
         Sent proposed = await(HandoverTest::proposesInEpoch2);
         consortium.runFor(ofMillis(600));
