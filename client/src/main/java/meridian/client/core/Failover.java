@@ -22,6 +22,9 @@ final class Failover {
     /// After an outage the writer needs up to a second to send its batches again.
     private static final long STALL_NANOS = 1_500_000_000;
 
+    /// One may be late news of the last block before an outage.
+    private static final int RISES_IN_A_STALL = 2;
+
     /// A longer silence was a failure, and says nothing of how the other gateway runs.
     private static final long LATEST_NANOS = 2_000_000_000L;
 
@@ -55,6 +58,8 @@ final class Failover {
     private boolean knowsOfNoWriter;
     private boolean isStalled;
     private long stalledNanos;
+    private long ledgerHeight;
+    private int risesInStall;
 
     /// The oldest probe that reached a quorum is the one to wait for.
     void probed(long serial, long nowNanos) {
@@ -72,13 +77,16 @@ final class Failover {
     /// The writer has had the letter with this serial.
     ///
     /// @param stalled the writer cannot get its batches certified, though this gateway sees the ledger go on
-    void replied(long serial, boolean stalled, long nowNanos) {
+    /// @param height the highest that this gateway has seen certified
+    void replied(long serial, boolean stalled, long height, long nowNanos) {
         if (unanswered != null && serial >= unanswered.serial) {
             wasLate(nowNanos - unanswered.sentNanos, nowNanos);
             unanswered = null;
         }
         knowsOfNoWriter = false;
         if (stalled && !isStalled) stalledNanos = nowNanos;
+        risesInStall = isStalled ? risesInStall + (height > ledgerHeight ? 1 : 0) : 0;
+        ledgerHeight = height;
         isStalled = stalled;
     }
 
@@ -100,7 +108,8 @@ final class Failover {
             patience.reset();
             patienceNanos = patience.failed();
         }
-        if (isStalled && nowNanos - stalledNanos > STALL_NANOS + patienceNanos + cost.nanos(nowNanos)) return true;
+        boolean isLeftBehind = isStalled && risesInStall >= RISES_IN_A_STALL;
+        if (isLeftBehind && nowNanos - stalledNanos > STALL_NANOS + patienceNanos + cost.nanos(nowNanos)) return true;
         if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         if (knowsOfNoWriter && isCalm) return true;
         long allowedNanos = Math.max(patienceNanos, Math.max(lateness.nanos(nowNanos), cost.nanos(nowNanos)));

@@ -138,7 +138,8 @@ final class Spare {
         heardNanos = loop.nanoTime();
         probing.reset();
         if (nextProbeNanos - heardNanos > OVERDUE_NANOS) nextProbeNanos = heardNanos + OVERDUE_NANOS;
-        failover.replied(letter.serial(), letter.kind() == Letter.Kind.STALLED && fitness.hasQuorum(), heardNanos);
+        boolean isStalled = letter.kind() == Letter.Kind.STALLED && fitness.hasQuorum();
+        failover.replied(letter.serial(), isStalled, certificates.height(), heardNanos);
     }
 
     private void turnTo(@Nullable Hash last) {
