@@ -112,7 +112,7 @@ final class Nodes {
     Peer.Node pick(Route route, int attempt) {
         if (route == Route.TAIL && attempt >= TAIL_ATTEMPTS) return pick(Route.ARCHIVES, attempt);
         Peer.Node chosen = switch (route) {
-            case FOLLOWERS -> follower(attempt % 3);
+            case FOLLOWERS -> follower(attempt);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
             case TAIL, MEMBERS -> null;
         };
@@ -122,7 +122,10 @@ final class Nodes {
         return chosen;
     }
 
-    private Peer.@Nullable Node follower(int turn) {
+    private Peer.@Nullable Node follower(int attempt) {
+        int turn = attempt % 3;
+        // Without a quorum a member's state may be above every certificate, and then only a standby can answer.
+        if (turn == 0 && attempt > 0 && standbys.reachable() == null) standbys.peers.forEach(slowNanos::remove);
         Peer.Node standby = turn == 0 ? standbys.reachable() : null;
         return standby != null || turn == 2 ? standby : followers.reachable();
     }
