@@ -1,10 +1,10 @@
 package meridian.client.core;
 
-import meridian.client.Basis;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Supplier;
 import meridian.client.Await;
+import meridian.client.Basis;
 import meridian.protocol.port.Loop;
 import meridian.protocol.stage.Stage;
 import meridian.protocol.stage.StageCounter;

@@ -1,10 +1,10 @@
 package meridian.client.core;
 
-import meridian.client.Basis;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.protocol.committee.Committee;
@@ -321,7 +321,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private void sendSubscribe(List<Peer.Node> members) {
         long epoch = certificates.epochs().epoch();
-        environment.network().broadcast(members, members.equals(nodes.members()) ? wishes.renew(epoch) : wishes.repeat(epoch));
+        environment
+                .network()
+                .broadcast(members, members.equals(nodes.members()) ? wishes.renew(epoch) : wishes.repeat(epoch));
     }
 
     private void tick() {

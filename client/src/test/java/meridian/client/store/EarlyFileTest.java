@@ -39,7 +39,10 @@ class EarlyFileTest {
             file.keepIfNewest(newest);
             file.keepIfNewest(new Certificate<>(commit(6), SIGNATURES));
             assertEquals(
-                    List.of(ResultCertificate.of(newest), ResultCertificate.of(early(8)), ResultCertificate.of(early(10))),
+                    List.of(
+                            ResultCertificate.of(newest),
+                            ResultCertificate.of(early(8)),
+                            ResultCertificate.of(early(10))),
                     EarlyFile.read(folder));
         }
         try (var file = new EarlyFile(folder, Runnable::run)) {

@@ -1,11 +1,11 @@
 package meridian.testkit.simulation;
 
-import meridian.client.Await;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import meridian.client.Await;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -122,7 +122,8 @@ public final class SimBank {
     }
 
     long ledgerHeight() {
-        return Math.max(world.checker().certifiedHeight(), world.checker().banks().highestEarly());
+        return Math.max(
+                world.checker().certifiedHeight(), world.checker().banks().highestEarly());
     }
 
     @Override

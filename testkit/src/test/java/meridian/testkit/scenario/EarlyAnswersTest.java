@@ -123,7 +123,8 @@ class EarlyAnswersTest {
     void aCertificateThatIsLateIsSyncedAndShownToTheMembers() {
         var shown = new ArrayList<Long>();
         consortium.network().tap((_, message) -> {
-            if (message instanceof ClientMessage.Present(var early)) shown.add(early.statement().height());
+            if (message instanceof ClientMessage.Present(var early))
+                shown.add(early.statement().height());
         });
         withholdCommits(_ -> true);
         Answer first = await(send(transfer, Await.FIRST));
@@ -153,7 +154,8 @@ class EarlyAnswersTest {
         Interference loss = withholdCommits(envelope -> envelope.isTo(gateway));
         var answers = new ArrayList<CompletableFuture<Answer>>();
         do answers.add(send(transferOf(1), Await.FIRST));
-        while (consortium.runUntil(ofMillis(200), answers.getLast()::isDone) && answers.getLast().join().isApplied());
+        while (consortium.runUntil(ofMillis(200), answers.getLast()::isDone)
+                && answers.getLast().join().isApplied());
         assertFalse(answers.getLast().isDone());
         assertEquals(answers.size() - 1, storedEarly().size());
 
@@ -179,7 +181,8 @@ class EarlyAnswersTest {
     private Interference withholdCommits(Predicate<Envelope> where) {
         return consortium
                 .network()
-                .alter(envelope -> where.test(envelope) ? withoutCommits(envelope.message()) : List.of(envelope.message()));
+                .alter(envelope ->
+                        where.test(envelope) ? withoutCommits(envelope.message()) : List.of(envelope.message()));
     }
 
     private List<Message> withoutCommits(Message message) {

@@ -6,9 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import meridian.replica.restart.Backing;
-import meridian.replica.restart.Report;
-import meridian.protocol.proof.EpochChain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +21,13 @@ import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.vote.Signed;
+import meridian.replica.restart.Backing;
+import meridian.replica.restart.Report;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimAccount;
@@ -92,7 +92,9 @@ class FalseEarlyCertificateTest {
         consortium.runFor(ofSeconds(1));
         consortium.hosts().forEach(Host::kill);
         consortium.voters().subList(0, 3).forEach(SimNode::wipe);
-        assertTrue(new Ceremony(consortium, consortium.newDice()).reporting(FalseEarlyCertificateTest::withoutCertificates).hold());
+        assertTrue(new Ceremony(consortium, consortium.newDice())
+                .reporting(FalseEarlyCertificateTest::withoutCertificates)
+                .hold());
         consortium.startAll();
 
         consortium.awaitCertificate(alice.pay(bob, 1));
@@ -117,7 +119,10 @@ class FalseEarlyCertificateTest {
         var transfer = new Operation.Transfer(alice.bank().newId(), alice.id(), bob.id(), 60);
         var answer = new CompletableFuture<Answer>();
         // The checker never sees the OUTCOMEs that were made up, so it is not shown the answer either.
-        var _ = consortium.checker().banks().submitted(alice.bank().index(), "unchecked", () -> false, transfer, Await.FIRST);
+        var _ = consortium
+                .checker()
+                .banks()
+                .submitted(alice.bank().index(), "unchecked", () -> false, transfer, Await.FIRST);
         var _ = gateway.core().submit(transfer, Await.FIRST, ofSeconds(5)).thenAccept(answer::complete);
         consortium.runFor(ofMillis(150));
         return answer;
@@ -125,7 +130,8 @@ class FalseEarlyCertificateTest {
 
     private Interference show(IntPredicate seats, UnaryOperator<Outcome> change) {
         return consortium.network().alter(envelope -> {
-            if (!envelope.isTo(gateway) || envelope.message().statements().isEmpty()) return List.of(envelope.message());
+            if (!envelope.isTo(gateway) || envelope.message().statements().isEmpty())
+                return List.of(envelope.message());
             if (!(envelope.message() instanceof Executed(var pushes))) return List.of();
             var shown = new ArrayList<Executed.Push>();
             for (Executed.Push push : pushes) {
@@ -145,7 +151,8 @@ class FalseEarlyCertificateTest {
     private static Report withoutCertificates(Report report) {
         Backing all = report.backing();
         var less = new Backing(all.votes(), List.of(), all.headers(), all.trails(), all.blocks());
-        return new Report(report.bank(), report.timeMillis(), report.certificate(), report.tail(), less, report.offers());
+        return new Report(
+                report.bank(), report.timeMillis(), report.certificate(), report.tail(), less, report.offers());
     }
 
     private static Outcome voted(Outcome real) {
