@@ -76,7 +76,7 @@ public final class NodeProcess implements AutoCloseable {
         var network = resources.add(
                 TlsNetwork.forNode(threads, genesis.hash(), settings.name(), identity, known.roster(), listen));
 
-        var platform = resources.add(new ThreadPlatform(network, disk, onStop));
+        var platform = resources.add(new ThreadPlatform(network, disk, settings.openObjectStore(), onStop));
         // These two do little but read and write small frames, and a hand-off would cost as much again.
         platform.host("ordering", threads.votes());
         platform.host("results", threads.gateways());

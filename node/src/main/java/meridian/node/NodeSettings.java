@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.protocol.json.Json;
+import meridian.protocol.port.ObjectStore;
 import meridian.protocol.roster.Address;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.FollowerSettings;
@@ -12,6 +13,7 @@ import meridian.replica.storage.StorageSettings.Retention;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import meridian.server.http.HttpSettings;
+import meridian.server.objects.StoreSettings;
 import meridian.server.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 /// @param listen for other nodes and gateways, where that differs from the node's address on the ledger
 /// @param tokenFile guards the exports, and off loopback everything but `/health`
 /// @param readTokenFile admits to status, metrics and evidence alone
+/// @param objectStore where sealed blocks go; without one they stay in the data folder
 public record NodeSettings(
         String name,
         Path genesis,
@@ -33,7 +36,8 @@ public record NodeSettings(
         @Nullable Path tokenFile,
         @Nullable Path readTokenFile,
         FollowerSettings follower,
-        Timing timing) {
+        Timing timing,
+        @Nullable StoreSettings objectStore) {
     private static final String FORMAT = "meridian-node/2";
 
     /// It had no `read_token_file`, and is read as it is.
@@ -61,7 +65,8 @@ public record NodeSettings(
                 tokenFile,
                 readTokenFile,
                 FollowerSettings.defaults(),
-                Timing.DEFAULT);
+                Timing.DEFAULT,
+                null);
     }
 
     public NodeSettings withData(Path folder) {
@@ -76,7 +81,13 @@ public record NodeSettings(
                 tokenFile,
                 readTokenFile,
                 follower,
-                timing);
+                timing,
+                objectStore);
+    }
+
+    /// Null if none is set.
+    public @Nullable ObjectStore openObjectStore() {
+        return objectStore == null ? null : objectStore.open();
     }
 
     /// Every path in the result is absolute.
@@ -99,6 +110,7 @@ public record NodeSettings(
                 "read_token_file",
                 "retention",
                 "tail_bytes",
+                "object_store",
                 "snapshot_operations",
                 "timing_ms");
         return new NodeSettings(
@@ -112,7 +124,16 @@ public record NodeSettings(
                 file.optionalPath(json, "token_file"),
                 file.optionalPath(json, "read_token_file"),
                 followerIn(json).withStorage(storageIn(json)),
-                timingIn(json));
+                timingIn(json),
+                objectStoreIn(json, file));
+    }
+
+    private static @Nullable StoreSettings objectStoreIn(JsonNode json, SettingsFile file) {
+        if (!json.has("object_store")) return null;
+        MalformedException.require(
+                storageIn(json).retention() != Retention.PRUNE,
+                "a node that prunes keeps no old blocks, so it takes no 'object_store'");
+        return StoreSettings.fromJson(Json.child(json, "object_store"), file);
     }
 
     private static Timing timingIn(JsonNode json) {
@@ -163,6 +184,7 @@ public record NodeSettings(
         StorageSettings storage = follower.storage();
         json.put("retention", Json.nameOf(storage.retention())).put("tail_bytes", storage.tailBytes());
 
+        if (objectStore != null) json.set("object_store", objectStore.toJson());
         return Json.toBytes(json);
     }
 }

@@ -294,9 +294,9 @@ public final class Replica implements Part {
         }
 
         @Override
-        public void withStored(Consumer<LongFunction<@Nullable StoredBlock>> reader) {
-            follower.withBlocks(
-                    store -> reader.accept(height -> store.block(height).orElse(null)));
+        public void withStored(long height, Consumer<LongFunction<@Nullable StoredBlock>> reader) {
+            follower.withChain(
+                    height, chain -> reader.accept(at -> chain.block(at).orElse(null)));
         }
 
         @Override
@@ -305,8 +305,8 @@ public final class Replica implements Part {
         }
 
         @Override
-        public void withResults(Consumer<LongFunction<Optional<BlockResults>>> reader) {
-            follower.withBlocks(store -> reader.accept(store::resultsAt));
+        public void withResults(long height, Consumer<LongFunction<Optional<BlockResults>>> reader) {
+            follower.withChain(height, chain -> reader.accept(chain::resultsAt));
         }
     }
 }

@@ -5,10 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -25,14 +22,17 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A running node need not help. Its snapshots never change, and its logs only grow, with the mark of what is synced
 /// at the head of each file, so a copy looks just like the disk after a power loss. The order of the folders makes
-/// each part cover whatever the parts before it refer to. The voting key and its record are never copied.
+/// each part cover whatever the parts before it refer to. The voting key and its record are never copied,
+/// and nor is what lies in an object store.
 ///
 /// @param contents what its first check found, which every later one must find too; null until it is sealed
 record Backup(Path folder, List<String> files, @Nullable String contents) {
     private static final String LIST = "backup.txt";
     private static final String FORMAT = "meridian-node-backup/1 ";
-    private static final List<String> FOLDERS =
-            List.of("snapshots", "block-index", "backfill", "blocks", "epochs", "annals", "evidence", "");
+    private static final String SEALED = "sealed";
+    private static final String SEALED_INDEX = "sealed-index";
+    private static final List<String> FOLDERS = List.of(
+            SEALED, "snapshots", "block-index", "backfill", "blocks", SEALED_INDEX, "epochs", "annals", "evidence", "");
 
     /// Release 1.0.0 left an empty file named `spare` in the folder of a node with no seat.
     private static final Set<String> OF_THIS_NODE_ALONE = Set.of(FolderLock.FILE_NAME, "spare");
@@ -45,17 +45,18 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     static Backup make(Path data, Path folder, @Nullable Backup earlier) throws IOException {
         if (Files.exists(folder)) throw new CommandFailure(folder + " exists already");
         if (!Files.isDirectory(data)) throw new CommandFailure("there is no data folder " + data);
-        var files = new ArrayList<String>();
-        var progress = new Progress();
+        var copy = new FolderCopy(data, folder, earlier == null ? null : earlier.folder);
         for (String part : FOLDERS) {
-            SecretFiles.createFolder(folder.resolve(part));
-            for (String file : worthCopying(data, part)) {
-                if (copy(data, file, folder, earlier)) files.add(file);
-                progress.report(() -> "Copied " + files.size() + " files");
-            }
-            DurableFiles.sync(folder.resolve(part));
+            copy.update(part, worthCopying(data, part));
+            if (part.equals(SEALED_INDEX)) catchUpWithSealing(data, copy);
         }
-        return new Backup(folder, List.copyOf(files), null);
+        return new Backup(folder, copy.files(), null);
+    }
+
+    /// The sealed segments came first, since they take longest. More have been sealed or uploaded meanwhile.
+    private static void catchUpWithSealing(Path data, FolderCopy copy) throws IOException {
+        do copy.update(SEALED, worthCopying(data, SEALED));
+        while (copy.update(SEALED_INDEX, worthCopying(data, SEALED_INDEX)));
     }
 
     /// Writes the list, without which the folder is no backup.
@@ -131,30 +132,10 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     private static boolean isDraft(String part, String file) {
         return switch (part) {
             case "snapshots" -> !file.startsWith("snapshots/state-");
+            case SEALED -> !file.endsWith(".seg");
+            case SEALED_INDEX -> !file.endsWith(".page");
             case "evidence", "" -> false;
             default -> !file.endsWith(".log");
         };
-    }
-
-    /// Returns false if the node has dropped the file meanwhile.
-    private static boolean copy(Path data, String file, Path folder, @Nullable Backup earlier) throws IOException {
-        Path source = data.resolve(file);
-        try {
-            FileTime changed = Files.getLastModifiedTime(source);
-            Path old = earlier == null ? null : earlier.folder.resolve(file);
-            if (old != null
-                    && Files.isRegularFile(old)
-                    && Files.size(old) == Files.size(source)
-                    && Files.getLastModifiedTime(old).equals(changed)) {
-                Files.createLink(folder.resolve(file), old);
-            } else {
-                DurableFiles.copy(source, folder.resolve(file));
-                Files.setLastModifiedTime(folder.resolve(file), changed);
-            }
-            return true;
-        } catch (NoSuchFileException e) {
-            if (Files.exists(source)) throw e;
-            return false;
-        }
     }
 }

@@ -30,7 +30,8 @@ import meridian.replica.storage.HeightRange;
 import org.apache.commons.io.file.PathUtils;
 
 /// Checks a backup by starting a node's own pipeline on it, with no network. That checks the snapshot against its
-/// certificate and replays the later blocks up to the last certificate. Every older block is read for its checksum.
+/// certificate and replays the later blocks up to the last certificate. Every older block in it is read for its
+/// checksum.
 final class BackupCheck {
     private static final int PAGE_BYTES = 8 << 20;
     /// Held here because the logging framework forgets the level of a logger that nobody holds.
@@ -92,9 +93,11 @@ final class BackupCheck {
                 .filter(file -> file.startsWith("snapshots/"))
                 .count();
         MalformedException.require(follower.snapshots().offers().size() == snapshots, "its snapshot is damaged");
-        List<HeightRange> ranges = store.log().ranges();
-        readEveryBlock(store, ranges);
-        MalformedException.require(store.log().damageCount() == 0, "some of its blocks are damaged");
+        readEveryBlock(store, store.log().ranges());
+        follower.archive().checkLocalSegments();
+        store.publish();
+        List<HeightRange> ranges = store.holdings().ranges();
+        MalformedException.require(store.holdings().damageCount() == 0, "some of its blocks are damaged");
         MalformedException.require(
                 ranges.isEmpty() || ranges.getLast().last() <= reached.height(),
                 "block " + (reached.height() + 1) + " or its handover is missing or damaged");

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -56,8 +58,33 @@ public final class StatusCommand implements Subcommand {
             out.println("SLOW (" + text(slow, "cause") + "): " + text(slow, "detail"));
         printFigures("Stages in ms", status.path("stages_ms"), out);
         printFigures("View changes", status.path("view_changes"), out);
+        printShortestDisk(status, out);
         out.println();
         printAligned(rowsOf(status), out);
+    }
+
+    /// A disk that grows comes before any that stays flat.
+    private static void printShortestDisk(JsonNode status, PrintWriter out) {
+        status.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("storage").hasNonNull("seconds_left"))
+                .min(Comparator.comparing(
+                                (JsonNode node) -> node.at("/storage/flat").asBoolean())
+                        .thenComparingLong(
+                                node -> node.at("/storage/seconds_left").asLong()))
+                .ifPresent(node -> {
+                    String left = spelled(
+                            Duration.ofSeconds(node.at("/storage/seconds_left").asLong()));
+                    out.println(
+                            node.at("/storage/flat").asBoolean()
+                                    ? "Disks: none grows; if that ends, " + text(node, "name") + " is full in " + left
+                                    : "Disks: the first to fill is that of " + text(node, "name") + ", in " + left);
+                });
+    }
+
+    private static String spelled(Duration time) {
+        if (time.toDays() >= 2) return time.toDays() + " days";
+        return time.toHours() >= 2 ? time.toHours() + " hours" : time.toMinutes() + " minutes";
     }
 
     private static void printFigures(String title, JsonNode figures, PrintWriter out) {

@@ -4,30 +4,24 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
-import meridian.cli.Progress;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
+import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.EpochChain;
-import meridian.replica.audit.Alarm;
-import meridian.replica.audit.Auditor;
+import meridian.replica.archive.Archive;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
-import meridian.replica.port.Disk;
-import meridian.replica.storage.BlockLog;
-import meridian.replica.storage.EpochLog;
-import meridian.replica.storage.HeightRange;
+import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.StorageSettings;
 import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +33,11 @@ import picocli.CommandLine.Option;
 @Command(
         name = "audit",
         description = {
-            "Replay a stored history from the genesis with no network, and name the first height that is wrong.",
+            "Replay a stored history from the genesis with no help from any node, and name the first height that is wrong.",
             "It checks every certificate and batch signature, executes every block and compares every root.",
-            "The node must be stopped; or give a copy of its data folder."
+            "The node must be stopped; or give a backup of its data folder."
         })
 public final class AuditCommand implements Subcommand {
-    private static final int GROUP_BYTES = 8 << 20;
     private static final Parallel ALL_CORES =
             (parts, part) -> IntStream.range(0, parts).parallel().forEach(part);
 
@@ -63,29 +56,46 @@ public final class AuditCommand implements Subcommand {
     @Nullable
     Path data;
 
+    @Option(
+            names = "--resume",
+            paramLabel = "DIR",
+            description =
+                    "Go on from the state that the last audit left in this folder of yours, and leave the new one.")
+    @Nullable
+    Path resume;
+
     @Override
     public Integer call() throws IOException {
         NodeSettings settings = NodeSettings.read(settingsFile());
         Path folder = data == null ? settings.data() : data;
         if (!Files.isDirectory(folder)) throw new CommandFailure("there is no data folder " + folder);
         Genesis genesis = Genesis.fromJson(Files.readAllBytes(settings.genesis()));
-        var balances = OpeningBalances.fromBytes(Files.readAllBytes(settings.openingBalances()));
-        try (var _ = FolderLock.acquire(folder)) {
-            Disk disk = FileDisk.at(folder);
-            var random = new SecureRandom();
-            EpochChain epochs = new EpochLog(disk, EpochChain.of(genesis, Ed25519.SCHEME), random).chain();
-            var log = new BlockLog(disk, StorageSettings.defaults().segmentBytes(), random);
-            Ledger opened = Ledger.open(genesis, Ed25519.SCHEME, balances, ALL_CORES);
-            replay(log, new Auditor(opened, epochs, ALL_CORES));
+        try (var _ = FolderLock.acquire(folder);
+                var platform =
+                        new ThreadPlatform((_, _) -> {}, FileDisk.at(folder), settings.openObjectStore(), _ -> {})) {
+            var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
+            var archive = new Archive(platform, store);
+            archive.open(EpochChain.of(genesis, Ed25519.SCHEME));
+            AuditCheckpoint checkpoint = resume == null ? null : new AuditCheckpoint(resume);
+            Optional<Ledger> resumed =
+                    checkpoint == null ? Optional.empty() : checkpoint.load(store.epochs(), ALL_CORES);
+            Ledger ledger = resumed.isPresent() ? resumed.get() : atGenesis(genesis, settings);
+            if (resumed.isPresent()) Terminal.note("Heights 1 to " + ledger.height() + " were audited before");
+            new AuditRun(store, archive, ledger, ALL_CORES, checkpoint).toTheEnd();
             Terminal.out()
                     .println("Heights 1 to %s are sound: %s operations in %s batches, leading to the state root %s."
                             .formatted(
-                                    opened.height(),
-                                    opened.operationCount(),
-                                    opened.batchCount(),
-                                    opened.commit().stateRoot()));
+                                    ledger.height(),
+                                    ledger.operationCount(),
+                                    ledger.batchCount(),
+                                    ledger.commit().stateRoot()));
         }
         return 0;
+    }
+
+    private static Ledger atGenesis(Genesis genesis, NodeSettings settings) throws IOException {
+        var balances = OpeningBalances.fromBytes(Files.readAllBytes(settings.openingBalances()));
+        return Ledger.open(genesis, Ed25519.SCHEME, balances, ALL_CORES);
     }
 
     private Path settingsFile() throws IOException {
@@ -93,26 +103,5 @@ public final class AuditCommand implements Subcommand {
         if (settingsFile != null || node == null) throw new CommandFailure("give either --node or --settings");
         Cluster cluster = dir.open();
         return cluster.settingsOf(cluster.node(node));
-    }
-
-    private static void replay(BlockLog log, Auditor auditor) {
-        List<HeightRange> ranges = log.ranges();
-        if (ranges.isEmpty()) throw new CommandFailure("the data folder holds no blocks");
-        long last = ranges.getLast().last();
-        var progress = new Progress();
-        while (auditor.soundHeight() < last) {
-            long next = auditor.soundHeight() + 1;
-            List<byte[]> records = log.read(next, last, GROUP_BYTES);
-            if (records.isEmpty()) {
-                throw new CommandFailure("height " + next + " is damaged or not held, so the audit ends there;"
-                        + " watchers and nodes that prune keep only recent blocks");
-            }
-            Optional<Alarm> alarm = auditor.check(records);
-            if (alarm.isPresent()) throw new CommandFailure(alarm.get().describe());
-            progress.report(() -> "Audited " + auditor.soundHeight() + " of " + last + " heights");
-        }
-        if (auditor.certifiedHeight() < last) {
-            Terminal.note("No stored certificate vouches for the heights above " + auditor.certifiedHeight());
-        }
     }
 }

@@ -108,7 +108,7 @@ final class Exports {
     private List<HeightRange> held(long from, long to) {
         long first = Math.max(from, 1);
         long last = Math.min(to, onLog(BlockStore::newestHeight));
-        List<HeightRange> ranges = onLog(store -> store.log().ranges()).stream()
+        List<HeightRange> ranges = onLog(store -> store.holdings().ranges()).stream()
                 .filter(range -> Math.max(range.first(), first) <= Math.min(range.last(), last))
                 .map(range -> new HeightRange(Math.max(range.first(), first), Math.min(range.last(), last)))
                 .toList();
@@ -121,8 +121,10 @@ final class Exports {
     private void copy(HeightRange range, CsvRows rows) throws IOException {
         for (long next = range.first(); next <= range.last(); ) {
             long first = next;
-            List<byte[]> records = onLog(store -> store.log().read(first, range.last(), STEP_BYTES));
-            if (records.isEmpty()) throw new IOException("block " + first + " was pruned or damaged meanwhile");
+            var read = new CompletableFuture<List<byte[]>>();
+            follower.withChain(first, chain -> read.complete(chain.blocks().read(first, range.last(), STEP_BYTES)));
+            List<byte[]> records = read.join();
+            if (records.isEmpty()) throw new IOException("block " + first + " is pruned, damaged or out of reach");
             for (byte[] record : records) rows.transfers(StoredBlock.decode(record));
             next += records.size();
         }

@@ -13,6 +13,7 @@ import meridian.protocol.message.MonitorMessage.Vitals;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.replica.archive.ArchiveStatus;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ record StatusJson(Genesis genesis) {
         putVoting(json, seen);
         putSpeed(json, seen.speed());
         putCatchup(json.putObject("catchup"), seen.catchup());
+        putStorage(json.putObject("storage"), seen.catchup().storage());
         putAudit(json, seen);
         seen.unreachable().forEach(json.putObject("unreachable")::put);
         return json;
@@ -118,6 +120,17 @@ record StatusJson(Genesis genesis) {
                 .put("chunks_done", transfer.chunksDone())
                 .put("chunks", transfer.chunks())
                 .put("peers", transfer.peers());
+    }
+
+    private static void putStorage(ObjectNode json, ArchiveStatus storage) {
+        json.put("log_bytes", storage.logBytes())
+                .put("sealed_bytes", storage.sealedBytes())
+                .put("stored_bytes", storage.storedBytes())
+                .put("free_bytes", storage.freeBytes())
+                .put("growth_bytes_per_second", storage.growthBytesPerSecond())
+                .put("flat", storage.isFlat())
+                .put("seconds_left", storage.secondsLeft())
+                .put("store_failure", storage.storeFailure());
     }
 
     private static void putAudit(ObjectNode json, Observation seen) {

@@ -23,6 +23,7 @@ public record Alarm(Code code, String detail) {
         SEAT_UNFILLED,
         FENCED,
         HEAP_TOO_SMALL,
+        STORE_FAILING,
         BANK_SUSPENDED,
         NO_KEY_IN_FORCE,
         BANK_BARRED,
@@ -53,6 +54,9 @@ public record Alarm(Code code, String detail) {
                     seen.name() + " has a heap of " + heap + " MiB, and the banks may grow the state until it needs "
                             + totals.heapNeededMebibytes() + "; restart it"));
         }
+        String storeFailure = seen.catchup().storage().storeFailure();
+        if (storeFailure != null)
+            alarms.add(new Alarm(Code.STORE_FAILING, "the object store of " + seen.name() + ": " + storeFailure));
         // A node that is catching up passes through old rosters, whose troubles may be long over.
         if (seen.membership() != null && seen.catchup().current()) alarms.addAll(inState(seen.membership()));
         return List.copyOf(alarms);

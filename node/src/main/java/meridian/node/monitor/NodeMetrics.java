@@ -151,6 +151,14 @@ public final class NodeMetrics {
     private void addDisk(OpenFiles files) {
         metrics.counter("disk.written.bytes", "Bytes written", Tags.empty(), files::writtenBytes);
         gauge("disk.wait.seconds", "Age of the oldest call that has not returned", now -> now.diskWaitMicros() / 1e6);
+        gauge(
+                "blocks.local.bytes",
+                "Blocks on the node's own disk",
+                now -> now.catchup().storage().localBytes());
+        gauge(
+                "blocks.stored.bytes",
+                "Blocks in the object store",
+                now -> now.catchup().storage().storedBytes());
         metrics.counter("disk.syncs", "Syncs of files", Tags.empty(), files::syncs);
         metrics.counter("disk.sync.seconds", "Time spent in those syncs", Tags.empty(), () -> files.syncNanos() / 1e9);
     }

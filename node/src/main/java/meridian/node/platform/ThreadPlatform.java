@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
+import meridian.protocol.port.ObjectStore;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.transport.loop.RunningLoop;
@@ -16,6 +17,7 @@ import meridian.transport.loop.SocketThread;
 import meridian.transport.loop.ThreadLoop;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
 
 /// The production platform: a thread for each loop, which may be that of its sockets, and one pool for parallel work.
 public final class ThreadPlatform implements Platform, AutoCloseable {
@@ -23,14 +25,19 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     private final RandomGenerator random = new SecureRandom();
     private final Network network;
     private final Disk disk;
-
+    private final @Nullable ObjectStore objectStore;
     private final Consumer<String> onStop;
 
     /// `onStop` is given the cause when the replica must stop, and in production does not return.
     public ThreadPlatform(Network network, Disk disk, Consumer<String> onStop) {
+        this(network, disk, null, onStop);
+    }
+
+    /// The same with an object store, which it closes in the end.
+    public ThreadPlatform(Network network, Disk disk, @Nullable ObjectStore objectStore, Consumer<String> onStop) {
         this.network = network;
         this.disk = disk;
-
+        this.objectStore = objectStore;
         this.onStop = onStop;
     }
 
@@ -60,6 +67,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public @Nullable ObjectStore objectStore() {
+        return objectStore;
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }
@@ -86,6 +98,8 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public void close() {
         loops.values().forEach(RunningLoop::stop);
+        // A loop may be waiting for it.
+        if (objectStore != null) objectStore.close();
         loops.values().forEach(RunningLoop::close);
     }
 }

@@ -73,6 +73,11 @@ public final class Archive {
         return new ChainView(blocks(), store.holdings().newest());
     }
 
+    /// Reads every sealed segment on the node's own disk now. What fails counts as damage in the holdings.
+    public void checkLocalSegments() {
+        segments().checkLocal();
+    }
+
     /// Why the last read from the object store failed, if it did. Any thread.
     public @Nullable String readFailure() {
         return reads.failure();

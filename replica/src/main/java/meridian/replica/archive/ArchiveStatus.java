@@ -20,6 +20,10 @@ public record ArchiveStatus(
         @Nullable String storeFailure) {
     public static final ArchiveStatus UNKNOWN = new ArchiveStatus(0, 0, 0, 0, 0, false, null);
 
+    public long localBytes() {
+        return logBytes + sealedBytes;
+    }
+
     /// How long the free space lasts if nothing leaves the disk, or null before anything has been added.
     public @Nullable Long secondsLeft() {
         return growthBytesPerSecond == 0 ? null : freeBytes / growthBytesPerSecond;

@@ -1,11 +1,14 @@
 package meridian.replica.archive;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import meridian.protocol.port.ObjectStoreException;
-import meridian.protocol.wire.Reader;
 import meridian.replica.port.Disk;
+import meridian.replica.storage.HeightRange;
 
 /// Reads the sealed segments in endless passes, so that damage is found while peers still have the blocks. It
 /// speeds up as they grow, so a pass never takes longer than [#LONGEST_PASS], and a restart does not begin it
@@ -21,7 +24,10 @@ final class DamageScan {
     private final Catalogue catalogue;
     private final Disk disk;
     private final long leastBytesPerSecond;
-    private long nextHeight;
+    /// What is left of this pass. Its end is fixed when it begins, or the scan would follow the new segments for
+    /// ever.
+    private HeightRange left = new HeightRange(1, 0);
+
     private long nextDamagedHeight;
     private long dueNanos;
     private boolean isDamagedNext;
@@ -35,7 +41,7 @@ final class DamageScan {
         this.dueNanos = nowNanos;
         if (!disk.list().contains(PLACE)) return;
         try (Disk.File file = disk.open(PLACE)) {
-            nextHeight = Optional.ofNullable(Checked.read(file, 0, Reader::u64)).orElse(0L);
+            left = requireNonNullElse(Checked.read(file, 0, in -> new HeightRange(in.u64(), in.u64())), left);
         }
     }
 
@@ -56,7 +62,11 @@ final class DamageScan {
     }
 
     private Optional<Entry> nextOfPass() {
-        return catalogue.next(nextHeight, _ -> true, _ -> true).or(() -> catalogue.next(0, _ -> true, _ -> true));
+        Optional<Entry> next = catalogue.next(left.first(), _ -> true, _ -> true);
+        if (next.isPresent() && next.get().segment().first() <= left.last()) return next;
+        List<HeightRange> sealed = catalogue.ranges();
+        left = new HeightRange(1, sealed.isEmpty() ? 0 : sealed.getLast().last());
+        return catalogue.next(1, _ -> true, _ -> true);
     }
 
     private Optional<Entry> nextDamaged() {
@@ -69,9 +79,11 @@ final class DamageScan {
 
     /// Not synced: a lost place costs only some work.
     private void notePlace(long height) {
-        nextHeight = height;
+        left = new HeightRange(height, left.last());
         try (Disk.File file = disk.open(PLACE)) {
-            file.write(0, ByteBuffer.wrap(Checked.encode(out -> out.u64(height))));
+            file.write(
+                    0,
+                    ByteBuffer.wrap(Checked.encode(out -> out.u64(left.first()).u64(left.last()))));
         }
     }
 

@@ -69,8 +69,7 @@ final class Segments {
 
     /// Reads a finished segment back, and enters it unless its heights have been taken meanwhile.
     boolean keep(SealedSegment segment) {
-        SegmentBytes<RuntimeException> draft = (offset, length) -> read(DRAFT, offset, length);
-        return draft.isIntact(segment) && enter(segment);
+        return inFile(DRAFT).isIntact(segment) && enter(segment);
     }
 
     private synchronized boolean enter(SealedSegment segment) {
@@ -103,6 +102,17 @@ final class Segments {
             if (page > height) return;
             for (Entry entry : catalogue.remove(page, held -> held.segment().last() <= height)) {
                 folder.delete(fileOf(entry.segment().first()));
+            }
+        }
+    }
+
+    /// For a node that is not running.
+    void checkLocal() {
+        for (long page : catalogue.pages(summary -> summary.waitingCount() > 0)) {
+            for (Entry entry : catalogue.entriesOf(page)) {
+                if (entry.awaitsUpload()
+                        && !inFile(fileOf(entry.segment().first())).isIntact(entry.segment()))
+                    catalogue.markDamaged(entry);
             }
         }
     }
@@ -151,6 +161,10 @@ final class Segments {
             file.read(offset, ByteBuffer.wrap(bytes));
             return bytes;
         }
+    }
+
+    private SegmentBytes<RuntimeException> inFile(String name) {
+        return (offset, length) -> read(name, offset, length);
     }
 
     private SegmentBytes<ObjectStoreException> inStore(SealedSegment segment) {

@@ -36,6 +36,7 @@ public final class Upkeep {
     private final Platform platform;
     private final Archive archive;
     private final Segments segments;
+    private final BlockStore store;
     private final BlockLog log;
     private final Loop clock;
     private final StorageSettings settings;
@@ -50,8 +51,10 @@ public final class Upkeep {
     /// Belongs to the loop that keeps.
     private @Nullable Custody custody;
 
-    private volatile Terms terms = new Terms(0, 0, false, false);
+    private volatile Terms terms = new Terms(0, 0, true, false);
     private volatile boolean hasBacklog;
+    private volatile boolean hasAskedTheStore;
+    private volatile boolean countsWhatTheStoreHad;
     private volatile ArchiveStatus status = ArchiveStatus.UNKNOWN;
 
     /// @param scanBytesPerSecond the least pace of the scan for damage
@@ -65,6 +68,7 @@ public final class Upkeep {
         this.platform = platform;
         this.archive = archive;
         this.segments = archive.segments();
+        this.store = store;
         this.log = store.log();
         this.clock = store.loop();
         this.settings = settings;
@@ -77,6 +81,7 @@ public final class Upkeep {
         this.scans = new StoreHealth(clock::nanoTime);
     }
 
+    /// Also refreshes the holdings.
     public void tick(Terms now) {
         terms = now;
         Summary sealed = segments.catalogue().total();
@@ -89,11 +94,15 @@ public final class Upkeep {
             if (segments.store() != null || sealed.recordBytes() > 0) keeping.wake();
         }
         status = statusOf(sealed);
+        boolean hadAsked = hasAskedTheStore;
+        store.publish();
+        countsWhatTheStoreHad = hadAsked;
     }
 
-    /// Whether sealing has fallen behind, so that fetching more old blocks would only fill the disk. Any thread.
-    public boolean hasBacklog() {
-        return hasBacklog;
+    /// Whether to fetch missing blocks from peers: not before the store has been asked for them, and not while
+    /// sealing is behind, when they would only fill the disk. Any thread.
+    public boolean hasRoomForOldBlocks() {
+        return (segments.store() == null || !terms.seals || countsWhatTheStoreHad) && !hasBacklog;
     }
 
     /// Any thread.
@@ -116,18 +125,20 @@ public final class Upkeep {
 
     private boolean keep() {
         if (custody == null) {
-            ObjectStore store = segments.store();
+            ObjectStore objects = segments.store();
             custody = new Custody(
                     segments,
-                    store == null
+                    objects == null
                             ? null
-                            : new StoredCatalogue(segments, store, owner.name, owner.domain, owner.identity),
+                            : new StoredCatalogue(segments, objects, owner.name, owner.domain, owner.identity),
                     new DamageScan(
                             segments, platform.disk().folder("sealed-index"), scanBytesPerSecond, clock.nanoTime()),
                     writes,
                     scans);
         }
-        return custody.step(clock.nanoTime());
+        boolean worked = custody.step(clock.nanoTime());
+        hasAskedTheStore = true;
+        return worked;
     }
 
     private ArchiveStatus statusOf(Summary sealed) {

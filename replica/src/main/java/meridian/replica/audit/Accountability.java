@@ -61,16 +61,17 @@ public final class Accountability implements Part {
         /// Offers an act to the members, unless it would be refused.
         void offer(Bytes act);
 
-        /// Runs the reader on the block log's loop. The function that it is given returns null for a height not held.
-        void withStored(Consumer<LongFunction<@Nullable StoredBlock>> reader);
+        /// Runs the reader, on some other loop, with the blocks from `height` on. It gets null for one that is not
+        /// held.
+        void withStored(long height, Consumer<LongFunction<@Nullable StoredBlock>> reader);
 
-        /// What the node keeps beside its block log. It is read on that log's loop.
+        /// What the node keeps beside its block log. Any loop may read it.
         default Records records() {
             return Records.NONE;
         }
 
         /// Like [#withStored], for results alone, which cost far less to read.
-        void withResults(Consumer<LongFunction<Optional<BlockResults>>> reader);
+        void withResults(long height, Consumer<LongFunction<Optional<BlockResults>>> reader);
     }
 
     private final String self;
@@ -197,7 +198,7 @@ public final class Accountability implements Part {
         loop.post(() -> raise(new Alarm(height, fault, List.of())));
         loop.after(
                 OFFER_PERIOD,
-                () -> around.withStored(stored -> {
+                () -> around.withStored(height, stored -> {
                     StoredBlock block = stored.apply(height);
                     if (block != null) loop.post(() -> raise(Alarm.of(height, fault, block.certificate(), epochs)));
                 }));
@@ -239,7 +240,7 @@ public final class Accountability implements Part {
 
         @Override
         public void recall(long height, Runnable done) {
-            around.withStored(stored -> {
+            around.withStored(height, stored -> {
                 StoredBlock block = stored.apply(height);
                 if (block != null) witness.recalled(block.commit(), block.certificate());
                 done.run();
@@ -263,16 +264,18 @@ public final class Accountability implements Part {
 
         @Override
         public void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
-            around.withStored(stored -> reader.accept(
-                    around.records(),
-                    height -> Optional.ofNullable(stored.apply(height))
-                            .map(held -> held.block().header())
-                            .orElse(null)));
+            around.withStored(
+                    1,
+                    stored -> reader.accept(
+                            around.records(),
+                            at -> Optional.ofNullable(stored.apply(at))
+                                    .map(held -> held.block().header())
+                                    .orElse(null)));
         }
 
         @Override
         public void trace(long height, long laterHeight, Consumer<Anchor.@Nullable Earlier> answer) {
-            around.withResults(stored -> {
+            around.withResults(height, stored -> {
                 LongFunction<BlockResults> results = at -> stored.apply(at).orElseThrow();
                 try {
                     answer.accept(new Anchor.Earlier(

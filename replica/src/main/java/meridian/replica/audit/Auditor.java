@@ -19,12 +19,14 @@ public final class Auditor {
     private long soundHeight;
     private long certifiedHeight;
 
-    /// @param opened the ledger at height 0
+    /// @param opened the ledger at height 0, or at a certified height that an earlier audit reached
     /// @param epochs the committees, already followed from the genesis
     public Auditor(Ledger opened, EpochChain epochs, Parallel parallel) {
         this.ledger = opened;
         this.epochs = epochs;
         this.parallel = parallel;
+        this.soundHeight = opened.height();
+        this.certifiedHeight = soundHeight;
     }
 
     private sealed interface Reading {

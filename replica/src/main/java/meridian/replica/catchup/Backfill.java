@@ -19,12 +19,16 @@ import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
-/// Fills the gaps that a state transfer or damage has left in the block log, slowly, and only while the node has
-/// nothing more urgent to do. On the catch-up loop.
+/// Fills the gaps that a state transfer or damage has left in the block log, at a bounded pace, and only while the
+/// node has nothing more urgent to do. On the catch-up loop.
 final class Backfill {
     /// Small pages, so that storing one never holds up the live blocks for long.
-    private static final int PAGE_HEIGHTS = 64;
-    private static final int PAGE_HEIGHTS_WHEN_IDLE = 1024;
+    private static final int PAGE_BYTES = 2 << 20;
+
+    private static final int FEWEST_HEIGHTS = 64;
+    private static final int MOST_HEIGHTS = 1024;
+    /// No bank waits for a node without a seat, so it fetches this many times as fast.
+    private static final int PACE_WITHOUT_A_SEAT = 4;
     private static final int TIMEOUT_PATIENCES = 4;
 
     private record Request(Peer.Node peer, long first, long last, long nanos) {}
@@ -38,7 +42,7 @@ final class Backfill {
     private final Shunned shunned;
     private @Nullable Request request;
     private boolean pausing;
-    private int pageHeights = PAGE_HEIGHTS;
+    private int pageHeights = FEWEST_HEIGHTS;
     private int failures;
 
     /// This node's own COMMITs on blocks that the log lacks: at most one for each state transfer. On the storage loop.
@@ -75,13 +79,17 @@ final class Backfill {
     }
 
     private void checkSigned() {
-        signed.removeIf(own -> {
-            StoredBlock held = store.block(own.height()).orElse(null);
-            if (held == null) return own.height() < lowestWanted.getAsLong();
-            if (held.commit().epoch() == own.epoch() && !held.commit().equals(own))
-                context.follower().diverge(new Divergence(own.height(), held.certificate(), own));
-            return true;
-        });
+        for (Commit own : signed) {
+            context.follower().withChain(own.height(), chain -> {
+                StoredBlock held = chain.block(own.height()).orElse(null);
+                if (held == null && own.height() >= lowestWanted.getAsLong()) return;
+                if (held != null
+                        && held.commit().epoch() == own.epoch()
+                        && !held.commit().equals(own))
+                    context.follower().diverge(new Divergence(own.height(), held.certificate(), own));
+                store.loop().post(() -> signed.remove(own));
+            });
+        }
     }
 
     void tick() {
@@ -99,7 +107,7 @@ final class Backfill {
             if (trickles(asked, message)) failures++;
             pausing = true;
             int bytes = message.sizeBytes();
-            pageHeights = bytes / blocks.size() < 4096 ? PAGE_HEIGHTS_WHEN_IDLE : PAGE_HEIGHTS;
+            pageHeights = Math.clamp((long) PAGE_BYTES * blocks.size() / bytes, FEWEST_HEIGHTS, MOST_HEIGHTS);
             store.loop().post(() -> {
                 // Both sides are certified, so more than f members have lied, and a state transfer has hidden the fork.
                 if (!store.fitsBetweenNeighbours(blocks)) {
@@ -110,7 +118,7 @@ final class Backfill {
                 }
                 store.backfill(blocks);
                 checkSigned();
-                loop.after(bytes * 1_000_000_000L / context.settings().backfillBytesPerSecond(), this::resume);
+                loop.after(Math.max(0, asked.nanos() + nanosFor(bytes) - loop.nanoTime()), this::resume);
             });
         } catch (MalformedException e) {
             shunned.forLie(from, e);
@@ -131,6 +139,11 @@ final class Backfill {
 
     private boolean answers(Peer.Node from, long first) {
         return request != null && request.peer().equals(from) && request.first() == first;
+    }
+
+    private long nanosFor(int bytes) {
+        long pace = context.settings().backfillBytesPerSecond() * (context.isMember() ? 1 : PACE_WITHOUT_A_SEAT);
+        return bytes * 1_000_000_000L / pace;
     }
 
     private void resume() {

@@ -92,7 +92,11 @@ public final class Catchup implements Part {
         fetcher = new BlockFetcher(context, loop, sources);
         participation = new Participation(context, loop, fetcher, voting);
         keeper = new Keeper(context, identity);
-        backfill = new Backfill(context, loop, keeper::lowestWanted, () -> isCurrent() && participation.hasSlack());
+        backfill = new Backfill(
+                context,
+                loop,
+                keeper::lowestWanted,
+                () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
         transfer = new StateTransfer(context, fetcher);
         blockServer = new BlockServer(context);
         snapshotServer = new SnapshotServer(context);
@@ -169,7 +173,8 @@ public final class Catchup implements Part {
                 backfill.gaps().stream()
                         .mapToLong(gap -> gap.last() - gap.first() + 1)
                         .sum(),
-                keeper.archivedHeight());
+                keeper.archivedHeight(),
+                keeper.status());
     }
 
     private long shareOf(Peer.Node peer) {

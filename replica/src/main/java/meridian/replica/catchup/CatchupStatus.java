@@ -1,5 +1,6 @@
 package meridian.replica.catchup;
 
+import meridian.replica.archive.ArchiveStatus;
 import org.jspecify.annotations.Nullable;
 
 /// How far this node is from having everything.
@@ -15,7 +16,8 @@ public record CatchupStatus(
         @Nullable String source,
         @Nullable Transfer transfer,
         long missingBlocks,
-        long archivedHeight) {
+        long archivedHeight,
+        ArchiveStatus storage) {
     /// A state transfer under way.
     public record Transfer(long height, int chunksDone, int chunks, int peers) {}
 }

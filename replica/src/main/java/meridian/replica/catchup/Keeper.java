@@ -1,11 +1,15 @@
 package meridian.replica.catchup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.FollowMessage.Pledge;
 import meridian.protocol.message.FollowMessage.SnapshotOffer;
 import meridian.protocol.roster.Node;
+import meridian.replica.archive.ArchiveStatus;
+import meridian.replica.archive.Upkeep;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
@@ -14,8 +18,8 @@ import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
 import org.jspecify.annotations.Nullable;
 
-/// Decides which old blocks this node keeps, pledges and drops, and reads those that it keeps now and then, so that
-/// damage is repaired before anyone needs them. On the catch-up loop, with disk work on the storage loop.
+/// Decides which old blocks this node keeps, seals, pledges and drops, and reads those that it keeps now and then,
+/// so that damage is repaired before anyone needs them. On the catch-up loop, with disk work on the storage loop.
 final class Keeper {
     private static final String ARCHIVE_MARKER = "archive";
 
@@ -27,6 +31,7 @@ final class Keeper {
     private final Scrubber scrubber;
     private volatile Retention retention = Retention.KEEP;
     private volatile long archivedHeight;
+    private volatile @Nullable Upkeep upkeep;
     private @Nullable Pledge own;
 
     Keeper(Context context, Signer identity) {
@@ -48,6 +53,15 @@ final class Keeper {
             }
             if (disk.list().contains(ARCHIVE_MARKER)) retention = Retention.ARCHIVE;
             else retention = context.follower().audits() ? Retention.PRUNE : settings.retention();
+            var owner = new Upkeep.Owner(
+                    context.self().name(), context.follower().epochs().domain(), identity);
+            upkeep = new Upkeep(
+                    context.platform(),
+                    store,
+                    context.follower().archive(),
+                    settings,
+                    owner,
+                    context.settings().replyBytes());
         });
     }
 
@@ -83,12 +97,25 @@ final class Keeper {
         // Whatever the archives hold, a restart needs the blocks after a snapshot, and so does a peer that fetches it.
         long droppable =
                 Math.min(oldestSnapshotHeight(), context.follower().audits() ? Long.MAX_VALUE : archivedHeight);
+        boolean keepsHistory = !context.follower().audits();
+        var terms = new Upkeep.Terms(
+                oldestSnapshotHeight(), retention == Retention.PRUNE ? droppable : 0, keepsHistory, context.isMember());
         store.loop().post(() -> {
-            if (retention == Retention.PRUNE) store.log().prune(droppable, settings.tailBytes());
-            if (!context.follower().audits())
-                scrubber.step(store.log(), context.settings().replyBytes() / 4);
-            store.publish();
+            if (keepsHistory) scrubber.step(store.log(), context.settings().replyBytes() / 4);
+            requireNonNull(upkeep).tick(terms);
         });
+    }
+
+    /// Any thread.
+    boolean hasRoomForOldBlocks() {
+        Upkeep started = upkeep;
+        return started != null && started.hasRoomForOldBlocks();
+    }
+
+    /// Any thread.
+    ArchiveStatus status() {
+        Upkeep started = upkeep;
+        return started == null ? ArchiveStatus.UNKNOWN : started.status();
     }
 
     private long oldestSnapshotHeight() {

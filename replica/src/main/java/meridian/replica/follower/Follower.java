@@ -23,6 +23,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
+import meridian.replica.archive.Archive;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.OpeningBalances;
@@ -33,6 +34,7 @@ import meridian.replica.membership.RulesVersion;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.ChainView;
 import meridian.replica.storage.SnapshotStore;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class Follower implements Part {
     private final AtomicReference<EpochChain> epochs;
     private final List<FollowerListener> listeners = new ArrayList<>();
     private final BlockStore blocks;
+    private final Archive archive;
     private final SnapshotStore snapshots;
     private final Pipeline pipeline;
     private final Recovery recovery;
@@ -73,6 +76,7 @@ public final class Follower implements Part {
         loop = platform.loop("execution");
         epochs = new AtomicReference<>(EpochChain.of(genesis, scheme));
         blocks = new BlockStore(platform, settings.storage(), this::onDurable);
+        archive = new Archive(platform, blocks);
         snapshots = new SnapshotStore(platform, head -> Work.of(manifestIn(head)));
         pipeline = new Pipeline(this, new Snapshotter(platform, this), listeners);
         recovery = new Recovery(platform, this, pipeline, () -> {
@@ -90,7 +94,7 @@ public final class Follower implements Part {
     public void start() {
         snapshots.loop().post(snapshots::open);
         blocks.loop().post(() -> {
-            blocks.open(epochs());
+            archive.open(epochs());
             learn(blocks.epochs());
             recovery.begin(null);
         });
@@ -156,7 +160,12 @@ public final class Follower implements Part {
         execute(() -> pipeline.diverge(divergence));
     }
 
-    /// Runs a short task against the block log, on its loop.
+    /// Runs a task that reads stored blocks from this height on, sealed ones included, on one of the node's loops.
+    public void withChain(long height, Consumer<ChainView> task) {
+        archive.read(height, task);
+    }
+
+    /// Runs a short task against the block log, on its loop. Sealed blocks may have left the log: see [#withChain].
     public void withBlocks(Consumer<BlockStore> task) {
         blocks.loop().post(() -> task.accept(blocks));
     }
@@ -222,6 +231,10 @@ public final class Follower implements Part {
 
     public BlockStore blocks() {
         return blocks;
+    }
+
+    public Archive archive() {
+        return archive;
     }
 
     public SnapshotStore snapshots() {

@@ -14,7 +14,7 @@ import meridian.replica.storage.StorageSettings;
 /// @param relayPause the least time between two rounds of new blocks to a node's followers
 /// @param patience how long a source may leave this node behind before another is tried
 /// @param bulkBytesPerSecond the most that a member sends to nodes that catch up. Other nodes send three times as much
-/// @param backfillBytesPerSecond the pace at which this node fetches old blocks that it lacks
+/// @param backfillBytesPerSecond the pace at which a member fetches old blocks that it lacks. Others are faster
 public record FollowerSettings(
         StorageSettings storage,
         long snapshotWork,

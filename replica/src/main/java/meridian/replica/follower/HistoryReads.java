@@ -1,93 +1,120 @@
 package meridian.replica.follower;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import meridian.protocol.committee.Peer;
-import meridian.protocol.flow.Mailbox;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedPage;
+import meridian.replica.archive.Archive;
+import meridian.replica.archive.OldBlocks;
 import meridian.replica.follower.Findings.Found;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.ChainView;
 import meridian.replica.storage.Topics;
 import org.jspecify.annotations.Nullable;
 
-/// Answers questions about the past from the block log, one at a time and with the banks taking turns. The storage
-/// loop only reads; decoding and hashing happen on the history loop, so that the live blocks never wait for them.
-///
-/// A gateway gives up on a question and asks it again. If searches for the old copies came first, every answer would be
-/// too late for as long as it kept asking. So a repeat takes the place of its waiting copy, and nothing waits long.
+/// Answers questions about the past. For recent blocks the storage loop only reads; decoding and hashing happen on
+/// the history loop, so that the live blocks never wait for them. Searches that need sealed blocks queue apart, so
+/// a slow object store holds up no others.
 final class HistoryReads {
     private static final int REPLIES_PER_SEARCH = 2;
-    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+    /// A small bank's page of sealed batches would otherwise span gigabytes, and come too late.
+    private static final Duration PAGE_TIME = Duration.ofMillis(100);
+    /// A question may name a batch that never comes.
+    private static final Duration SEARCH_TIME = Duration.ofSeconds(2);
 
     // What a bank is charged, in about the bytes that are read: it can have 32 searches waiting, or 1,024 blocks.
     private static final int SEARCH_BYTES = 4 << 20;
     private static final int BLOCK_BYTES = 128 << 10;
     private static final int SHARE_BYTES = 32 * SEARCH_BYTES;
 
+    private interface Reading {
+        List<byte[]> from(ChainView chain, int maxBytes);
+    }
+
+    /// @param height the lowest that it may need
+    /// @param missesNothing whether a finding from later heights alone shows that no earlier one is needed
+    /// @param inOld finds the same among all blocks, on the archive's loop
     /// @param known an anchor that may spare looking for one
     private record Search(
             Asker asker,
-            Supplier<List<byte[]>> read,
+            long height,
+            Reading read,
             Function<List<byte[]>, Optional<Found>> find,
-            @Nullable Anchor known) {}
-
-    /// Only a gateway's own copy of its chain asks for it, so an equal question about that is a repeat. Any other may
-    /// be another caller's, and is a repeat only under the same id.
-    private record Asked(Peer.Gateway gateway, Object topic) {}
+            Predicate<Found> missesNothing,
+            @Nullable Supplier<Optional<Found>> inOld,
+            @Nullable Anchor known) {
+        Search(
+                Asker asker,
+                long height,
+                Reading read,
+                Function<List<byte[]>, Optional<Found>> find,
+                @Nullable Anchor known) {
+            this(asker, height, read, find, _ -> true, null, known);
+        }
+    }
 
     private final BlockStore store;
+    private final Archive archive;
     private final Loop decoding;
     private final int maxSearchBytes;
-    private final Mailbox<Integer> turns;
-    private final Map<Asked, Search> waiting = new HashMap<>();
-    private boolean searching;
+    private final SearchQueue recent;
+    private final SearchQueue old;
 
-    HistoryReads(Platform platform, BlockStore store, FollowerSettings settings) {
-        this.store = store;
+    HistoryReads(Platform platform, Follower follower) {
+        this.store = follower.blocks();
+        this.archive = follower.archive();
         this.decoding = platform.loop("history");
-        this.maxSearchBytes = REPLIES_PER_SEARCH * settings.replyBytes();
-        this.turns = new Mailbox<>(store.loop(), SHARE_BYTES, MAX_WAIT);
+        this.maxSearchBytes = REPLIES_PER_SEARCH * follower.settings().replyBytes();
+        this.recent = new SearchQueue(store.loop(), SHARE_BYTES);
+        this.old = new SearchQueue(store.loop(), SHARE_BYTES);
     }
 
     void chain(Asker asker, Question.Chain question) {
         int topic = Topics.chainOf(asker.bank());
+        long from = question.afterHeight();
         submit(
                 question,
                 SEARCH_BYTES,
                 new Search(
                         asker,
-                        () -> store.log().search(question.afterHeight(), store.newestHeight(), topic, maxSearchBytes),
+                        from,
+                        (chain, maxBytes) -> chain.blocks().search(from, chain.newestHeight(), topic, maxBytes),
                         records -> Findings.chain(records, asker.bank(), question.afterSequence()),
+                        found -> found.finding() instanceof Finding.Chain page
+                                && page.links().getFirst().result().sequence() == question.afterSequence() + 1,
+                        () -> oldChain(asker.bank(), question),
                         null));
     }
 
     void batchAt(Asker asker, Question.BatchAt question) {
+        long height = question.height();
         submit(
                 asker.queryId(),
                 BLOCK_BYTES,
                 new Search(
                         asker,
-                        () -> store.log().read(question.height(), Math.min(question.height(), store.newestHeight()), 0),
+                        height,
+                        (chain, _) -> chain.blocks().read(height, Math.min(height, chain.newestHeight()), 0),
                         records -> Findings.batchAt(records, question.index()),
                         null));
     }
 
     void resultAt(Asker asker, Question.ResultAt question) {
         var found = new Found(question.height(), new Finding.ResultAt());
-        submit(asker.queryId(), BLOCK_BYTES, new Search(asker, List::of, _ -> Optional.of(found), null));
+        submit(
+                asker.queryId(),
+                BLOCK_BYTES,
+                new Search(asker, question.height(), (_, _) -> List.of(), _ -> Optional.of(found), null));
     }
 
     /// @param state the bank's state at the anchor's height, where the feed ends for now
@@ -98,57 +125,90 @@ final class HistoryReads {
             asker.answer(anchor, new Finding.Feed(empty));
             return;
         }
+        int topic = Topics.feedOf(asker.bank());
         submit(
                 asker.queryId(),
                 SEARCH_BYTES,
                 new Search(
                         asker,
-                        () -> store.log().search(fromHeight, end.height(), Topics.feedOf(asker.bank()), maxSearchBytes),
+                        fromHeight,
+                        (chain, maxBytes) -> chain.blocks().search(fromHeight, end.height(), topic, maxBytes),
                         records -> Findings.feed(
                                 records, fromHeight, state, anchor.commit().height()),
                         anchor));
     }
 
+    /// A bank that was idle asks from an old height, and all that it needs is recent. So the log is tried first.
     private void submit(Object topic, int bytes, Search search) {
-        Asker asker = search.asker();
-        var asked = new Asked(asker.gateway(), topic);
-        store.loop().post(() -> {
-            Search repeated = waiting.put(asked, search);
-            if (repeated != null) repeated.asker().superseded();
-            else if (!turns.add(asker.bank(), bytes, () -> start(take(asked)), () -> decline(asked))) decline(asked);
-            startNext();
+        Asker asker = search.asker;
+        Runnable inOld = () -> old.add(asker, topic, bytes, done -> searchOld(search, done));
+        store.loop()
+                .post(() -> recent.add(asker, topic, bytes, done -> {
+                    if (archive.isOld(search.height)) probeLog(search, inOld, done);
+                    else searchLog(search, asker::unavailable, done);
+                }));
+    }
+
+    private void probeLog(Search search, Runnable otherwise, Runnable done) {
+        findInLog(search, 0, first -> {
+            if (first.filter(search.missesNothing).isPresent()) {
+                searchLog(search, otherwise, done);
+            } else {
+                otherwise.run();
+                done.run();
+            }
         });
     }
 
-    private Search take(Asked asked) {
-        return requireNonNull(waiting.remove(asked));
+    private void searchLog(Search search, Runnable otherwise, Runnable done) {
+        findInLog(search, maxSearchBytes, found -> {
+            if (!answer(search, found, store.recent())) otherwise.run();
+            done.run();
+        });
     }
 
-    private void decline(Asked asked) {
-        take(asked).asker().unavailable();
-    }
-
-    private void startNext() {
-        while (!searching && !turns.isEmpty()) turns.runNext();
-    }
-
-    private void start(Search search) {
-        searching = true;
-        List<byte[]> records = search.read().get();
+    private void findInLog(Search search, int maxBytes, Consumer<Optional<Found>> then) {
+        List<byte[]> records = search.read.from(store.recent(), maxBytes);
         decoding.post(() -> {
-            Optional<Found> found = search.find().apply(records);
-            store.loop().post(() -> {
-                found.ifPresentOrElse(result -> answer(search, result), search.asker()::unavailable);
-                searching = false;
-                startNext();
-            });
+            Optional<Found> found = search.find.apply(records);
+            store.loop().post(() -> then.accept(found));
         });
     }
 
-    private void answer(Search search, Found found) {
-        Optional.ofNullable(search.known())
-                .filter(anchor -> anchor.commit().height() == found.height())
-                .or(() -> store.anchor(found.height()))
-                .ifPresentOrElse(anchor -> search.asker().answer(anchor, found.finding()), search.asker()::unavailable);
+    private void searchOld(Search search, Runnable done) {
+        archive.loop().post(() -> {
+            Optional<Found> found = search.inOld != null
+                    ? search.inOld.get()
+                    : search.find.apply(search.read.from(archive.chain(), maxSearchBytes));
+            if (!answer(search, found, archive.chain())) search.asker.unavailable();
+            store.loop().post(done);
+        });
+    }
+
+    private Optional<Found> oldChain(int bank, Question.Chain question) {
+        OldBlocks blocks = archive.blocks();
+        int topic = Topics.chainOf(bank);
+        long newestHeight = archive.chain().newestHeight();
+        long startNanos = decoding.nanoTime();
+        var page = new ChainPage(question.afterSequence());
+        for (long height = blocks.nextAbout(topic, question.afterHeight()); height <= newestHeight; ) {
+            OldBlocks.Stretch stretch = blocks.batchesOf(bank, height);
+            if (stretch == null) break;
+            page.add(stretch.batches());
+            Duration allowed = page.isEmpty() ? SEARCH_TIME : PAGE_TIME;
+            if (page.isFull() || decoding.nanoTime() - startNanos > allowed.toNanos()) break;
+            height = blocks.nextAbout(topic, stretch.lastHeight() + 1);
+        }
+        return page.proved(blocks::read);
+    }
+
+    private static boolean answer(Search search, Optional<Found> found, ChainView chain) {
+        if (found.isEmpty()) return false;
+        long height = found.get().height();
+        Optional<Anchor> anchor = Optional.ofNullable(search.known)
+                .filter(known -> known.commit().height() == height)
+                .or(() -> chain.anchor(height));
+        anchor.ifPresent(proof -> search.asker.answer(proof, found.get().finding()));
+        return anchor.isPresent();
     }
 }

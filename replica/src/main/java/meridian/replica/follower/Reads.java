@@ -56,7 +56,7 @@ public final class Reads implements Part {
         this.isCurrent = isCurrent;
         this.toExecution =
                 new Mailbox<>(follower.loop(), (long) MAX_OPEN_QUERIES_PER_BANK * Mailbox.MIN_TASK_BYTES, MAX_WAIT);
-        this.history = new HistoryReads(platform, follower.blocks(), follower.settings());
+        this.history = new HistoryReads(platform, follower);
     }
 
     @Override

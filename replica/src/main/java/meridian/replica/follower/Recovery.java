@@ -13,7 +13,7 @@ import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.StateAssembler;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Anchors;
-import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.ChainView;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -83,13 +83,13 @@ final class Recovery {
     }
 
     private void readPage(Base base, long first) {
-        follower.withBlocks(store -> {
-            List<byte[]> records =
-                    store.log().read(first, Long.MAX_VALUE, follower.settings().replyBytes());
+        follower.withChain(first, chain -> {
+            List<byte[]> records = chain.blocks()
+                    .read(first, Long.MAX_VALUE, follower.settings().replyBytes());
             List<StoredBlock> page = StoredBlock.decodeAll(records, platform).stream()
                     .takeWhile(block -> isFollowable(block.commit()))
                     .toList();
-            if (page.isEmpty()) finish(base, store, first - 1);
+            if (page.isEmpty()) finish(base, chain, first - 1);
             else follower.execute(() -> replay(base, page));
         });
     }
@@ -111,10 +111,10 @@ final class Recovery {
 
     /// A power loss may have kept blocks without the certificate that followed them. Those do not count as durable,
     /// since this node could not prove them to a peer.
-    private void finish(Base base, BlockStore store, long height) {
+    private void finish(Base base, ChainView chain, long height) {
         Anchor anchor =
-                height == base.height() ? base.anchor() : store.anchor(height).orElse(null);
-        long provenHeight = Anchors.newest(store.log(), height)
+                height == base.height() ? base.anchor() : chain.anchor(height).orElse(null);
+        long provenHeight = Anchors.newest(chain.blocks(), height)
                 .map(certificate -> certificate.statement().height())
                 .orElse(0L);
         follower.execute(() -> {

@@ -243,7 +243,7 @@ public final class Rehearsal {
     private @Nullable Commit commitAt(long height) {
         if (height >= height()) return height == height() ? base.commit() : executed.get(height);
         var stored = new CompletableFuture<Optional<StoredBlock>>();
-        follower.withBlocks(store -> stored.complete(store.block(height)));
+        follower.withChain(height, chain -> stored.complete(chain.block(height)));
         return node.waiter()
                 .await(stored, "read a block")
                 .map(StoredBlock::commit)

@@ -119,11 +119,6 @@ public final class BlockStore {
         return recent().block(height);
     }
 
-    /// The results of a height, if the log holds it.
-    public Optional<BlockResults> resultsAt(long height) {
-        return recent().resultsAt(height);
-    }
-
     public void learn(EpochChain epochs) {
         requireNonNull(epochLog).extend(epochs);
     }

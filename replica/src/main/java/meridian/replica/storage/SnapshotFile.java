@@ -39,7 +39,7 @@ public final class SnapshotFile implements AutoCloseable {
         this.end = end;
     }
 
-    static SnapshotFile create(Disk.File file, Manifest manifest) {
+    public static SnapshotFile create(Disk.File file, Manifest manifest) {
         file.truncate(0);
         var created = new SnapshotFile(file, manifest, 0);
         created.writeFrame(MAGIC_AND_VERSION, manifest.encoded());
@@ -49,7 +49,7 @@ public final class SnapshotFile implements AutoCloseable {
     /// Reads only the manifest.
     ///
     /// @throws MalformedException if it cannot be read
-    static SnapshotFile open(Disk.File file) {
+    public static SnapshotFile open(Disk.File file) {
         ByteBuffer head = frameAt(file, 0);
         require(head != null && head.getInt(0) == MAGIC_AND_VERSION, "not a snapshot of a known version");
         byte[] manifest = contentOf(requireNonNull(head), file, 0);
@@ -113,7 +113,7 @@ public final class SnapshotFile implements AutoCloseable {
         if (end - syncedEnd >= SYNC_BYTES) sync();
     }
 
-    void sync() {
+    public void sync() {
         scan();
         file.truncate(end);
         file.sync();

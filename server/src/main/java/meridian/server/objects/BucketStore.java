@@ -126,7 +126,8 @@ final class BucketStore implements ObjectStore {
             throws ObjectStoreException {
         try {
             return request.apply(client());
-        } catch (SdkException | UncheckedIOException e) {
+        } catch (SdkException | UncheckedIOException | IllegalStateException e) {
+            // The last is what a closed client throws.
             throw new ObjectStoreException(
                     "cannot %s %s in %s/%s: %s"
                             .formatted(verb, name, settings.endpoint(), settings.bucket(), e.getMessage()),

@@ -4,8 +4,10 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
+import meridian.protocol.port.ObjectStore;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
+import org.jspecify.annotations.Nullable;
 
 /// A platform with another network.
 record Rerouted(Platform platform, Network network) implements Platform {
@@ -17,6 +19,11 @@ record Rerouted(Platform platform, Network network) implements Platform {
     @Override
     public Disk disk() {
         return platform.disk();
+    }
+
+    @Override
+    public @Nullable ObjectStore objectStore() {
+        return platform.objectStore();
     }
 
     @Override

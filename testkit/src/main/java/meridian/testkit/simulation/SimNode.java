@@ -17,6 +17,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.port.ObjectStore;
 import meridian.protocol.roster.Node;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
@@ -32,6 +33,7 @@ import meridian.replica.signing.SigningRecord;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hijack;
 import meridian.testkit.invariant.DurableRecord;
+import meridian.testkit.simulation.disk.SimBucket;
 import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.machine.Costs;
 import meridian.testkit.simulation.machine.MeteredSignatures;
@@ -50,6 +52,7 @@ public final class SimNode extends Host {
     private PublicKey identityKey;
     private Volume volume;
     private FollowerSettings followerSettings;
+    private @Nullable SimBucket bucket;
     private @Nullable Replica replica;
     private @Nullable Hijack hijack;
     private @Nullable Supplier<? extends Adversary> adversary;
@@ -130,6 +133,19 @@ public final class SimNode extends Host {
         followerSettings = settings;
     }
 
+    /// Where its sealed blocks go from its next start on. It outlives the node's disk.
+    public void useBucket(@Nullable SimBucket other) {
+        bucket = other;
+    }
+
+    public @Nullable SimBucket bucket() {
+        return bucket;
+    }
+
+    private @Nullable ObjectStore objectStoreOf(SimProcess process) {
+        return bucket == null ? null : bucket.clientOf(process);
+    }
+
     /// Makes its work take time, on this many cores. Until then it is free.
     public void limitCores(double cores, Costs costs) {
         note(String.format(Locale.ROOT, "has %.2f cores", cores));
@@ -183,7 +199,11 @@ public final class SimNode extends Host {
             throw NO_NEEDLESS_STOP.broken("a command on " + name() + " stopped: " + cause);
         });
         var platform = new SimPlatform(
-                command, (_, _) -> {}, volume.diskOf(command), machine.dice().fork());
+                command,
+                (_, _) -> {},
+                volume.diskOf(command),
+                objectStoreOf(command),
+                machine.dice().fork());
         T result = step.apply(new StoppedReplica(
                 identityName(), platform, founding.genesis, founding.scheme, this::openingBalances, this::await));
         command.kill();
@@ -234,7 +254,11 @@ public final class SimNode extends Host {
         Founding founding = world.founding();
         var seams = new Hijack(identityName(), founding.genesis, founding.scheme);
         var platform = seams.wrap(new SimPlatform(
-                life, network, volume.diskOf(life), machine.dice().fork()));
+                life,
+                network,
+                volume.diskOf(life),
+                objectStoreOf(life),
+                machine.dice().fork()));
         SignatureScheme scheme =
                 seams.wrap(new KeyWatch(new MeteredSignatures(founding.scheme, machine.processor()), this::loaded));
         var config = new ReplicaConfig(

@@ -4,12 +4,19 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
+import meridian.protocol.port.ObjectStore;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.testkit.simulation.machine.SimProcess;
+import org.jspecify.annotations.Nullable;
 
 /// What a replica is given in place of threads, sockets and files.
-record SimPlatform(SimProcess process, Network network, Disk disk, RandomGenerator random) implements Platform {
+record SimPlatform(
+        SimProcess process,
+        Network network,
+        Disk disk,
+        @Nullable ObjectStore objectStore,
+        RandomGenerator random) implements Platform {
     @Override
     public Loop loop(String name) {
         return process.loop(name);

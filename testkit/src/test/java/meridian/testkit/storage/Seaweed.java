@@ -104,6 +104,10 @@ public final class Seaweed implements AutoCloseable {
 
     @Override
     public void close() {
+        kill();
+    }
+
+    public void kill() {
         process.destroyForcibly().onExit().join();
     }
 }

@@ -50,6 +50,7 @@ final class Setups {
         long snapshotWork = dice.scale(500, 5000);
         boolean prunes = dice.chance(0.3);
         for (SimNode node : consortium.nodes()) node.configure(follower(dice, snapshotWork, prunes));
+        Buckets.give(consortium, new Dice(seed + 1));
         consortium.network().setWeather(Weather.CALM.withDelay(dice.millis(1, 20), dice.millis(1, 4)));
         return consortium;
     }

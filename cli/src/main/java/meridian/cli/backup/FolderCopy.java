@@ -1,0 +1,83 @@
+package meridian.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import meridian.cli.Progress;
+import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
+
+/// Copies files out of a data folder that a node is changing.
+final class FolderCopy {
+    private final Path data;
+    private final Path target;
+    private final @Nullable Path earlier;
+    private final Set<String> files = new LinkedHashSet<>();
+    private final Progress progress = new Progress();
+
+    /// @param earlier a copy whose unchanged files are shared by hard links instead of being copied again
+    FolderCopy(Path data, Path target, @Nullable Path earlier) {
+        this.data = data;
+        this.target = target;
+        this.earlier = earlier;
+    }
+
+    List<String> files() {
+        return List.copyOf(files);
+    }
+
+    /// Copies those files of one subfolder that are new or changed, and says whether there were any.
+    boolean update(String part, List<String> names) throws IOException {
+        SecretFiles.createFolder(target.resolve(part));
+        var copied = new ArrayList<String>();
+        for (String file : names) {
+            try {
+                if (copy(file)) copied.add(file);
+            } catch (NoSuchFileException e) {
+                if (Files.exists(data.resolve(file))) throw e;
+                discard(List.of(file));
+                // A log drops its oldest files first, and one that is missing after another would look like damage.
+                if (file.endsWith(".log")) discard(copied);
+            }
+            progress.report(() -> "Copied " + files.size() + " files");
+        }
+        DurableFiles.sync(target.resolve(part));
+        return !copied.isEmpty();
+    }
+
+    private boolean copy(String file) throws IOException {
+        Path source = data.resolve(file);
+        Path copy = target.resolve(file);
+        FileTime changed = Files.getLastModifiedTime(source);
+        if (isSame(copy, source, changed)) return false;
+        Files.deleteIfExists(copy);
+        if (earlier != null && isSame(earlier.resolve(file), source, changed)) {
+            Files.createLink(copy, earlier.resolve(file));
+        } else {
+            DurableFiles.copy(source, copy);
+            Files.setLastModifiedTime(copy, changed);
+        }
+        files.add(file);
+        return true;
+    }
+
+    private void discard(List<String> names) throws IOException {
+        for (String file : names) {
+            Files.deleteIfExists(target.resolve(file));
+            files.remove(file);
+        }
+    }
+
+    private static boolean isSame(Path copy, Path source, FileTime changed) throws IOException {
+        return Files.isRegularFile(copy)
+                && Files.size(copy) == Files.size(source)
+                && Files.getLastModifiedTime(copy).equals(changed);
+    }
+}
