@@ -37,6 +37,7 @@ public final class SigningGuard {
     private final SigningDomain domain;
     private final Journal journal;
     private final Signer signer;
+    private final Vouching vouching;
     private Marks marks;
     private int seat = Committee.NO_SEAT;
     private @Nullable Committee committee;
@@ -53,13 +54,6 @@ public final class SigningGuard {
     /// The next epoch's first block, from when this process has proposed it until it leads there.
     private @Nullable ChainEnd proposedAhead;
 
-    private OwnVotes ownVotes = new OwnVotes();
-    private @Nullable Warrants warrants;
-    private long loggedHeight;
-
-    /// Whether this very process has signed the lock's FINALIZE. An earlier life may have died before sending it.
-    private boolean hasCastLock;
-
     /// What an earlier life of this key had decided.
     private final @Nullable Decision inherited;
 
@@ -67,6 +61,7 @@ public final class SigningGuard {
         this.domain = domain;
         this.journal = journal;
         this.signer = record.signer;
+        this.vouching = new Vouching(journal.contents());
         this.marks = record.marks;
         this.inherited = marks.decided();
     }
@@ -85,8 +80,7 @@ public final class SigningGuard {
         this.committee = committee;
         baseBlock = blockBefore;
         ledView = 0;
-        ownVotes = new OwnVotes();
-        warrants = new Warrants(journal.contents(), outcome -> sign(outcome, ownSeat), holder);
+        vouching.seated(new Warrants(journal.contents(), outcome -> sign(outcome, ownSeat), holder));
         return true;
     }
 
@@ -100,7 +94,7 @@ public final class SigningGuard {
     public void logged(long height) {
         Certificate<Commit> handover = marks.handover();
         if (handover != null && handover.statement().height() <= height) marks = marks.holding(null);
-        loggedHeight = height;
+        vouching.logged(height);
         holdLock();
     }
 
@@ -189,11 +183,8 @@ public final class SigningGuard {
         if (!isCurrent(vote) || end == null || !end.isContinuedBy(header)) return false;
         marks = marks.notarizing(header);
         backsOwnBlocks |= proposed != null && proposed.block().equals(header.hash());
-        ownVotes.voted(header, propose);
-        Trail trail = marks.locks().isLockHeld() ? ownVotes.trail() : null;
-        if (trail != null) marks = marks.with(marks.locks().tipping(trail));
         journal.append(block);
-        signWhenDurable(vote, send);
+        cast(vote, vouching.notarized(marks, header, propose), send);
         return true;
     }
 
@@ -224,12 +215,8 @@ public final class SigningGuard {
         if (joined == null) return false;
         marks = marks.backing(joined).with(marks.locks().locking(notarization));
         backsOwnBlocks |= joined.equals(proposed);
-        ownVotes.locked(Objects.requireNonNull(headers.apply(notarized.block())));
-        hasCastLock = true;
-        Runnable warrant = raiseHeldLock();
-        signWhenDurable(notarized.as(Vote.Kind.FINALIZE), send.andThen(_ -> {
-            if (warrant != null) warrant.run();
-        }));
+        BlockHeader locked = Objects.requireNonNull(headers.apply(notarized.block()));
+        cast(notarized.as(Vote.Kind.FINALIZE), vouching.locked(marks, locked), send);
         return true;
     }
 
@@ -240,35 +227,10 @@ public final class SigningGuard {
 
     /// Makes the lock the held lock, if the blocks that it lacked are stored by now.
     public void holdLock() {
-        Runnable warrant = raiseHeldLock();
-        if (warrant != null) journal.afterSync(marks, warrant);
-    }
-
-    /// Rule 10. Returns what must follow the next sync and the lock's FINALIZE, or null if nothing has changed.
-    private @Nullable Runnable raiseHeldLock() {
-        Certificate<Vote> lock = marks.lock();
-        if (lock == null || isLockHeld() || !isWhole(lock.statement())) return null;
-        marks = marks.with(marks.locks().holding());
-        return hasCastLock ? warrant(Outcome.Grade.LOCKED, lock.statement().block(), 0) : () -> {};
-    }
-
-    private boolean isWhole(Vote lock) {
-        Certificate<Vote> held = marks.locks().held();
-        Hash block = lock.block();
-        for (long height = lock.height(); height > loggedHeight; height--) {
-            if (held != null && block.equals(held.statement().block())) return true;
-            BlockHeader header = journal.contents().whole(block);
-            if (header == null) return false;
-            block = header.parent();
-        }
-        return true;
-    }
-
-    /// Rule 12: OUTCOMEs wait for the handover as COMMITs do, and a decided block needs none.
-    private Runnable warrant(Outcome.Grade grade, Hash top, long floor) {
-        if (warrants == null || marks.handover() != null) return () -> {};
-        Decision decided = marks.decided();
-        return warrants.upTo(grade, top, Math.max(floor, decided == null ? 0 : decided.height()));
+        Vouching.Step held = vouching.hold(marks);
+        if (held == null) return;
+        marks = held.marks();
+        journal.afterSync(marks, held.warrant());
     }
 
     /// No OUTCOME that this key has signed in the epoch above this height can be part of a certificate. Any thread.
@@ -418,6 +380,11 @@ public final class SigningGuard {
 
     private boolean isCurrent(Vote vote) {
         return vote.epoch() == marks.epoch() && vote.view() == marks.view() && !hasNullified();
+    }
+
+    private void cast(Vote vote, Vouching.Step step, Consumer<Signed<Vote>> send) {
+        marks = step.marks();
+        signWhenDurable(vote, send.andThen(_ -> step.warrant().run()));
     }
 
     private <S extends Statement> void signWhenDurable(S statement, Consumer<Signed<S>> send) {

@@ -1,5 +1,7 @@
 package meridian.replica.signing;
 
+import meridian.protocol.vote.Vote;
+import static meridian.protocol.vote.Outcome.Grade.VOTED;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.vote.Outcome.Grade.LOCKED;
 import static meridian.protocol.vote.Vote.Kind.FINALIZE;
@@ -76,6 +78,14 @@ class OutcomeRulesTest extends GuardRig {
     }
 
     @Test
+    void rule11ALockOfAnEarlierViewMakesNoTip() {
+        notarize(first);
+        lock(first);
+        assertTrue(notarize(beginSecondView()));
+        assertNull(nullify().vote().statement().tip());
+    }
+
+    @Test
     void rule11ATipComesWithThePROPOSEOfEachBlockAboveTheLockAlsoAfterARestart() {
         Block fourth = child(third);
         List.of(first, second, third).forEach(this::notarize);
@@ -126,6 +136,21 @@ class OutcomeRulesTest extends GuardRig {
         assertTrue(old.hasForgotten(signed));
     }
 
+    @Test
+    void rule12AVotedOutcomeIsForTheTipOrAnAncestorAndFollowsTheTipsNotarize() {
+        List.of(first, second).forEach(this::notarize);
+        lock(first);
+        assertEquals(List.of(), warranted(VOTED));
+        guard.notarize(third, UNSIGNED, _ -> assertEquals(List.of(), warranted(VOTED)));
+        assertEquals(List.of(), warranted(VOTED));
+        platform.runTasks();
+        assertEquals(List.of(2L, 3L), warranted(VOTED));
+        Outcome signed = requireNonNull(warrants.getLast().sign(result(third, null))).statement();
+        assertEquals(vote(Vote.Kind.NOTARIZE, third), signed.asVote());
+        guard = restart();
+        assertEquals(third.hash(), requireNonNull(nullify().vote().statement().tip()).block());
+    }
+
     /// No member may ever have seen that FINALIZE, so none could show that a disk from before it is old.
     @Test
     void rule12ALockFromAnEarlierLifeGetsNoOutcome() {
@@ -151,9 +176,7 @@ class OutcomeRulesTest extends GuardRig {
     @Test
     void rule12BlocksThatAViewInheritsGetNoOutcomeInIt() {
         notarize(first);
-        var opening = opening(1, first);
-        guard.open(opening.nullification());
-        Block next = known(requireNonNull(guard.startOfView(opening)).childBlock(1, List.of(), List.of(), 1, opening));
+        Block next = beginSecondView();
         notarize(next);
         lock(next);
         assertEquals(List.of(2L), warranted(LOCKED));
@@ -191,10 +214,14 @@ class OutcomeRulesTest extends GuardRig {
         guard = restart();
         assertEquals(3, guard.backedHeight(1));
 
+        lock(beginSecondView());
+        assertEquals(2, guard.backedHeight(1));
+    }
+
+    private Block beginSecondView() {
         var opening = opening(1, first);
         guard.open(opening.nullification());
-        lock(known(requireNonNull(guard.startOfView(opening)).childBlock(1, List.of(), List.of(), 1, opening)));
-        assertEquals(2, guard.backedHeight(1));
+        return known(requireNonNull(guard.startOfView(opening)).childBlock(1, List.of(), List.of(), 1, opening));
     }
 
     private void hold() {

@@ -1,5 +1,9 @@
 package meridian.testkit.scenario;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import meridian.replica.storage.Annals;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.chain.BlockHeader;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -90,11 +94,34 @@ class MembersOutcomesTest {
         Certificate<Outcome> early = certifyEarlyOnly();
         consortium.network().drop(sent -> sent.carries(Present.class));
         consortium.network().alter(sent -> List.of(sent.carries(Subscribe.class) ? new Poll(1) : sent.message()));
+        seen.clear();
+        consortium.runFor(ofMillis(550));
+        assertNoSignerToldLessThan(early);
+
         consortium.members().forEach(SimNode::cutPower);
         seen.clear();
         consortium.startAll();
         consortium.runFor(ofSeconds(2));
+        assertNoSignerToldLessThan(early);
+    }
 
+    @Test
+    void aViewsOpeningIsKeptOutsideTheBlockLog() {
+        consortium.leader().kill();
+        long height = consortium.height();
+        watch();
+        consortium.await("a later view's blocks", () -> consortium.height() > height + 2);
+        consortium.runFor(ofMillis(100));
+
+        BlockHeader last = seen.stream()
+                .flatMap(sent -> sent.message() instanceof Proposal block ? Stream.of(block.header()) : Stream.empty())
+                .toList()
+                .getLast();
+        Annals annals = consortium.voters().getFirst().replica().follower().blocks().annals();
+        assertEquals(last.view(), requireNonNull(annals.firstOf(last.descent().lineage())).view());
+    }
+
+    private void assertNoSignerToldLessThan(Certificate<Outcome> early) {
         var lowest = new HashMap<String, Long>();
         for (Envelope sent : seen) {
             if (sent.message() instanceof Polled told) lowest.merge(sent.from(), told.height(), Math::min);
