@@ -227,7 +227,8 @@ final class Tenure implements BankChain.Listener {
         if (outbox.resendIfStalled()) chain.probe();
         openIfReady();
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
-        if (state != WRITING || outbox.oldest() == null) chain.catchUp();
+        // They bring nothing that another gateway has written.
+        if (state != WRITING || outbox.oldest() == null || sawAnotherWriter) chain.catchUp();
         outbox.ids().trim();
         writes.tick();
         fitness.tick(state, chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());

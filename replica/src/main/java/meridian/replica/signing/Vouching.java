@@ -47,7 +47,11 @@ final class Vouching {
         Trail trail = marks.locks().isLockHeld() ? ownVotes.trail() : null;
         if (trail == null) return Step.plain(marks);
         // What lies under the lock has locked OUTCOMEs, of which fewer are needed.
-        return warrant(marks.with(marks.locks().tipping(trail)), Grade.VOTED, block.hash(), trail.lowest().height());
+        return warrant(
+                marks.with(marks.locks().tipping(trail)),
+                Grade.VOTED,
+                block.hash(),
+                trail.lowest().height());
     }
 
     /// The marks have a new lock, on this block.
@@ -62,7 +66,9 @@ final class Vouching {
     @Nullable
     Step hold(Marks marks) {
         Certificate<Vote> lock = marks.lock();
-        if (lock == null || marks.locks().isLockHeld() || !isWhole(lock.statement(), marks.locks().held())) return null;
+        if (lock == null
+                || marks.locks().isLockHeld()
+                || !isWhole(lock.statement(), marks.locks().held())) return null;
         Marks next = marks.with(marks.locks().holding());
         return hasCastLock ? warrant(next, Grade.LOCKED, lock.statement().block(), 0) : Step.plain(next);
     }

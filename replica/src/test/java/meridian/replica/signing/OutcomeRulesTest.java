@@ -1,9 +1,8 @@
 package meridian.replica.signing;
 
-import meridian.protocol.vote.Vote;
-import static meridian.protocol.vote.Outcome.Grade.VOTED;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.vote.Outcome.Grade.LOCKED;
+import static meridian.protocol.vote.Outcome.Grade.VOTED;
 import static meridian.protocol.vote.Vote.Kind.FINALIZE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -24,6 +23,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Tip;
+import meridian.protocol.vote.Vote;
 import org.junit.jupiter.api.Test;
 
 /// The rules for early certificates, as `docs/protocol.md` numbers them.
@@ -145,10 +145,12 @@ class OutcomeRulesTest extends GuardRig {
         assertEquals(List.of(), warranted(VOTED));
         platform.runTasks();
         assertEquals(List.of(2L, 3L), warranted(VOTED));
-        Outcome signed = requireNonNull(warrants.getLast().sign(result(third, null))).statement();
+        Outcome signed =
+                requireNonNull(warrants.getLast().sign(result(third, null))).statement();
         assertEquals(vote(Vote.Kind.NOTARIZE, third), signed.asVote());
         guard = restart();
-        assertEquals(third.hash(), requireNonNull(nullify().vote().statement().tip()).block());
+        assertEquals(
+                third.hash(), requireNonNull(nullify().vote().statement().tip()).block());
     }
 
     /// No member may ever have seen that FINALIZE, so none could show that a disk from before it is old.

@@ -1,12 +1,9 @@
 package meridian.testkit.scenario;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import meridian.replica.storage.Annals;
-import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.chain.BlockHeader;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -15,18 +12,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.ClientMessage.Poll;
 import meridian.protocol.message.ClientMessage.Polled;
 import meridian.protocol.message.ClientMessage.Present;
 import meridian.protocol.message.ClientMessage.Submit;
 import meridian.protocol.message.ClientMessage.Subscribe;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Tally;
 import meridian.protocol.vote.Vote;
+import meridian.replica.storage.Annals;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -117,8 +117,11 @@ class MembersOutcomesTest {
                 .flatMap(sent -> sent.message() instanceof Proposal block ? Stream.of(block.header()) : Stream.empty())
                 .toList()
                 .getLast();
-        Annals annals = consortium.voters().getFirst().replica().follower().blocks().annals();
-        assertEquals(last.view(), requireNonNull(annals.firstOf(last.descent().lineage())).view());
+        Annals annals =
+                consortium.voters().getFirst().replica().follower().blocks().annals();
+        assertEquals(
+                last.view(),
+                requireNonNull(annals.firstOf(last.descent().lineage())).view());
     }
 
     private void assertNoSignerToldLessThan(Certificate<Outcome> early) {
