@@ -37,6 +37,15 @@ final class OldBytes {
         starts[++count] = start + length;
     }
 
+    /// This one with no pieces, or a new one if this has far more room than it last needed.
+    OldBytes recycled() {
+        if (records.length > 8 * Math.max(count, FIRST_CAPACITY)) return new OldBytes();
+        count = 0;
+        newestOfBucket = new int[] {-1};
+        older = new int[0];
+        return this;
+    }
+
     void restore(Pages pages) {
         for (int piece = count - 1; piece >= 0; piece--)
             putBack(piece, pages.page(records[piece]), pages.offset(records[piece]));

@@ -31,6 +31,10 @@ public final class RecordTree {
     private final List<Savepoint> savepoints = new ArrayList<>();
 
     private @Nullable Savepoint newest;
+
+    /// Growing one anew for each large block costs more than filling it.
+    private OldBytes spare = new OldBytes();
+
     private int size;
 
     public RecordTree(int recordBytes) {
@@ -84,7 +88,8 @@ public final class RecordTree {
     }
 
     public void savepoint() {
-        newest = new Savepoint(size);
+        newest = new Savepoint(size, spare);
+        spare = new OldBytes();
         savepoints.add(newest);
     }
 
@@ -102,7 +107,7 @@ public final class RecordTree {
 
     /// Drops the oldest savepoint, which settles the changes up to the next.
     public void release() {
-        savepoints.removeFirst();
+        spare = savepoints.removeFirst().oldBytes().recycled();
         if (savepoints.isEmpty()) newest = null;
     }
 

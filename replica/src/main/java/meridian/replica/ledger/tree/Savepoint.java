@@ -13,12 +13,14 @@ final class Savepoint {
     private record OldHashes(int lowest, int highest, int[] nodes, byte[] hashes) {}
 
     private final int size;
-    private final OldBytes oldBytes = new OldBytes();
+    private final OldBytes oldBytes;
     /// By level, and then in the order of saving.
     private final List<List<OldHashes>> oldHashes = new ArrayList<>();
     private final List<Runnable> inverses = new ArrayList<>();
 
-    Savepoint(int size) {
+    /// @param oldBytes is empty
+    Savepoint(int size, OldBytes oldBytes) {
+        this.oldBytes = oldBytes;
         this.size = size;
     }
 
