@@ -41,6 +41,10 @@ final class Connection extends ByteToMessageDecoder {
     private static final int SILENT_TICKS = 6;
 
     private static final long UNHURRIED_MILLIS = 100;
+
+    /// After a larger read more may be waiting, and a pause would pile it up at the sender.
+    private static final int TRICKLE_BYTES = 16 << 10;
+
     private static final int HANDSHAKE_TICKS = 20;
 
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
@@ -57,6 +61,7 @@ final class Connection extends ByteToMessageDecoder {
     private volatile @Nullable Future<?> ticker;
     private @Nullable PublicKey peerKey;
     private int silentTicks;
+    private long readBytes;
     private int writing;
     private boolean greeted;
     private boolean wrote;
@@ -211,6 +216,7 @@ final class Connection extends ByteToMessageDecoder {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         if (greeted) silentTicks = 0; // Any byte counts: a large frame may take long on a slow link.
+        if (bytes instanceof ByteBuf read) readBytes += read.readableBytes();
         super.channelRead(context, bytes);
         if (greeted && channel.config().isAutoRead()) paceReading();
     }
@@ -309,7 +315,9 @@ final class Connection extends ByteToMessageDecoder {
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes(); // The inherited version would also read on while reading is paused.
         streams.chargeBuffers();
-        if (greeted && channel.config().isAutoRead() && !streams.isUrgent()) readLater();
+        boolean isDrained = readBytes < TRICKLE_BYTES;
+        readBytes = 0;
+        if (greeted && isDrained && channel.config().isAutoRead() && !streams.isUrgent()) readLater();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -1,0 +1,85 @@
+package meridian.transport.network;
+
+import static meridian.transport.network.Sandbox.A;
+import static meridian.transport.network.Sandbox.B;
+import static meridian.transport.network.Sandbox.await;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.FollowMessage;
+import meridian.protocol.message.Lane;
+import meridian.protocol.message.Message;
+import meridian.protocol.wire.Bytes;
+import meridian.transport.network.Sandbox.Inbox;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/// When a connection is read, and what its buffers are charged.
+class ReadingTest {
+    @AutoClose
+    private final Sandbox sandbox = new Sandbox();
+
+    /// Nothing is urgent to it. It is asked that only when a pause may follow.
+    private static final class Unhurried extends Inbox {
+        final AtomicInteger pauses = new AtomicInteger();
+
+        @Override
+        public boolean isUrgent(Peer from, Lane lane) {
+            if (lane == Lane.BULK) pauses.incrementAndGet();
+            return false;
+        }
+    }
+
+    private final Unhurried unhurried = new Unhurried();
+
+    @Test
+    void whatIsNotUrgentIsReadOnlyTenTimesASecond() throws Exception {
+        sandbox.node(B, unhurried);
+        var a = sandbox.node(A, new Inbox());
+        a.send(B, new ClientMessage.Subscribe(0));
+        unhurried.next();
+
+        long startNanos = System.nanoTime();
+        for (int i = 1; i <= 6; i++) {
+            a.send(B, new ClientMessage.Subscribe(i));
+            assertEquals(new ClientMessage.Subscribe(i), unhurried.next().message());
+        }
+
+        assertTrue(System.nanoTime() - startNanos >= Duration.ofMillis(400).toNanos());
+    }
+
+    @Test
+    void aPauseInReadingLeavesNoBacklogWithTheSender() throws Exception {
+        sandbox.node(B, unhurried);
+        var a = sandbox.node(A, new Inbox());
+        var megabyte = new FollowMessage.Chunk(1, 1, new Bytes(new byte[1 << 20]));
+        a.send(B, megabyte);
+        unhurried.next();
+        unhurried.pauses.set(0);
+
+        for (int i = 0; i < 15; i++) a.send(B, megabyte);
+        for (int i = 0; i < 15; i++) unhurried.next();
+
+        assertTrue(unhurried.pauses.get() < 15, unhurried.pauses + " pauses");
+    }
+
+    @Test
+    void aConnectionThatClosesWhileItIsReadIsChargedForNoBuffers() throws Exception {
+        var atB = new Inbox() {
+            @Override
+            public void receive(Peer from, Message message) {
+                throw new Refusal("malformed_message", "the test refuses it");
+            }
+        };
+        var b = sandbox.node(B, atB);
+
+        sandbox.gateway(sandbox.gatewayKey, new Inbox()).send(B, new ClientMessage.Subscribe(0));
+
+        await("it is cut off", () -> atB.changes.stream().anyMatch(change -> !change.connected()));
+        assertEquals(0, b.evictions());
+    }
+}
