@@ -27,6 +27,7 @@ final class Heartbeats {
     private Doubt doubt = Doubt.NONE;
     private long doubtView;
     private @Nullable Long trailedNanos;
+    private @Nullable Long asideNanos;
 
     Heartbeats(Seat seat, NodeState node, Consensus consensus, BlockTree tree, SigningGuard guard, Pace pace) {
         this.seat = seat;
@@ -58,6 +59,7 @@ final class Heartbeats {
 
     private void send() {
         long nowNanos = seat.now();
+        if (tree.isAside()) asideNanos = nowNanos;
         long skips = 0;
         for (int member = 0; member < seat.committee().size(); member++) {
             if (shouldBeSkipped(member, nowNanos)) skips |= 1L << member;
@@ -84,7 +86,11 @@ final class Heartbeats {
         if (member == seat.index()) {
             boolean trails = trailedNanos != null
                     && nowNanos - trailedNanos < node.timing().nanos(Span.DOUBT);
+            // One that has just returned may soon stand aside again, and would take the turn with it.
+            boolean isJustBack =
+                    asideNanos != null && nowNanos - asideNanos < node.timing().nanos(Span.TURN);
             return !canLead()
+                    || isJustBack
                     || trails
                     || node.load().lagNanos(nowNanos) > node.timing().nanos(Span.SILENCE);
         }
