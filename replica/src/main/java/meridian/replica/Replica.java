@@ -151,6 +151,7 @@ public final class Replica implements Part {
                     : block.membership().enactments().stream()
                             .filter(enactment -> enactment.at().height() == block.height())
                             .count();
+            ordering.charge(block.block(), block.roster());
             ordering.executed(
                     new Standing(block.commit(), block.heads(), block.roster()),
                     block.block().header(),

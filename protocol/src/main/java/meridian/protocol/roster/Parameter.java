@@ -27,7 +27,9 @@ public enum Parameter {
     /// The issues and redemptions that there may ever be, since each one's reference is kept for good.
     FUNDING_REFERENCES(1_000_000, 0, 100_000_000),
     /// The banks that must agree to money entering or leaving, or to closing a day, if that is more than the rules ask.
-    FUNDING_APPROVALS(3, 1, Roster.MAX_BANKS);
+    FUNDING_APPROVALS(3, 1, Roster.MAX_BANKS),
+    /// The bytes of batches that members take from one bank in a day.
+    BANK_BYTES_PER_DAY(200_000_000_000L, 86_400, 1_000_000_000_000_000L);
 
     private final long byDefault;
     private final long min;

@@ -17,10 +17,12 @@ public record Parameters(SortedMap<String, Long> values) implements Writable {
         values = Collections.unmodifiableSortedMap(new TreeMap<>(values));
     }
 
-    /// Every parameter, set as for a new ledger. That leaves the number of funding approvals to the rules.
+    /// Every parameter, set as for a new ledger. That leaves the number of funding approvals to the rules, and
+    /// a bank's share of the log, on which no result depends, to its default.
     public static Parameters defaults() {
         var values = new TreeMap<String, Long>();
         for (Parameter parameter : Parameter.values()) values.put(parameter.toString(), parameter.byDefault());
+        values.remove(Parameter.BANK_BYTES_PER_DAY.toString());
         return new Parameters(values).with(Parameter.FUNDING_APPROVALS, 1);
     }
 

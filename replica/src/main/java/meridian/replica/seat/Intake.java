@@ -20,6 +20,7 @@ import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.replica.flow.LogShares;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
@@ -42,17 +43,19 @@ final class Intake {
 
     private final Loop loop;
     private final BatchPool pool;
+    private final LogShares shares;
     private final BatchChecks checks;
     private final Handler handler;
     private final Mailbox<Peer.Node> mailbox;
     private final Map<Peer.Node, Long> mutedNanos = new ConcurrentHashMap<>();
     private volatile @Nullable Roster roster;
 
-    Intake(Loop loop, BatchPool pool, BatchChecks checks, Handler handler) {
+    Intake(Loop loop, BatchPool pool, LogShares shares, BatchChecks checks, Handler handler) {
         this.checks = checks;
         this.loop = loop;
         this.mailbox = new Mailbox<>(loop, this::shareOf, MAX_WAIT);
         this.pool = pool;
+        this.shares = shares;
         this.handler = handler;
     }
 
@@ -66,7 +69,7 @@ final class Intake {
         if (known == null
                 || batch.bank() != from.bank()
                 || !known.mayPay(batch.bank(), batch.header().key())) return;
-        if (!pool.isFull(batch.bank())) checks.check(new Pooled(batch, arrivedNanos));
+        if (hasRoomFor(batch.bank())) checks.check(new Pooled(batch, arrivedNanos));
     }
 
     /// Gives `reply` the first of the batches in question that the pool lacks, if there is one.
@@ -75,9 +78,13 @@ final class Intake {
         if (known == null || !known.hasBank(from.bank())) return;
         checks.afterBatchesOf(from.bank(), () -> {
             long reach = pool.reachFrom(from.bank(), inquiry.after());
-            if (reach < inquiry.last() && !pool.isFull(from.bank()))
+            if (reach < inquiry.last() && hasRoomFor(from.bank()))
                 reply.accept(new Lacking(inquiry.number(), reach + 1, inquiry.last()));
         });
+    }
+
+    private boolean hasRoomFor(int bank) {
+        return !pool.isFull(bank) && !shares.isUsedUp(bank);
     }
 
     void receive(Peer.Node from, ConsensusMessage message) {

@@ -14,8 +14,10 @@ import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Lane;
 import meridian.protocol.message.Question;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.roster.Parameter;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
@@ -49,6 +51,45 @@ class GatewayBacklogTest {
         assertTrue(copies.get() < 1.3 * MEMBERS * BACKLOG, copies + " copies");
         consortium.within(ofSeconds(3)).awaitAnswers(backlog);
         assertEquals(BACKLOG, bob.certifiedBalance());
+    }
+
+    @Test
+    void aBacklogThatOnlyWaitsInAQueueIsNotSentAgain() {
+        var copies = new AtomicLong();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.Submit) copies.incrementAndGet();
+        });
+        consortium.network().delay(envelope -> envelope.message().lane() == Lane.DATA, ofMillis(900));
+
+        consortium.within(ofSeconds(3)).awaitAnswers(bank.submit(transfers(50)));
+
+        assertTrue(copies.get() <= 53, copies + " copies");
+    }
+
+    @Test
+    void aBankThatHasUsedUpItsShareOfTheLogWaitsForMoreAndHoldsUpNoOther() {
+        int shareBytes = 86_400;
+        Consortium limited = Simulation.withSeed(7)
+                .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, shareBytes)))
+                .start();
+        SimBank greedy = limited.bank(0);
+        var payments = new ArrayList<Payment>();
+        for (int i = 0; i < 40; i++) {
+            payments.addAll(greedy.submit(Stream.generate(() -> new Operation.Transfer(
+                            greedy.newId(),
+                            greedy.account(0).id(),
+                            greedy.account(1).id(),
+                            1))
+                    .limit(100)
+                    .toList()));
+            limited.runFor(ofMillis(50));
+        }
+
+        int transferBytes = 40;
+        long stored = payments.stream().filter(Payment::isCertified).count();
+        assertTrue(stored > 1000 && stored * transferBytes < 1.1 * shareBytes, stored + " transfers");
+        limited.within(ofSeconds(1))
+                .awaitAnswers(List.of(limited.bank(1).account(0).pay(greedy.account(0), 1)));
     }
 
     @Test
