@@ -5,7 +5,8 @@
 `testkit/drills/overload` runs seven members, 15 million accounts and the benchmark on ten cores. For a minute it offers over
 three times what is certified, while two members are starved of CPU and a third is paused for 0.3 s in every second. Then the load
 falls to 20,000/s, and the starved members stay starved. The aim: that load is served within 5 s, and every member is current within
-20 s, in ten runs of ten. **That is met with a core for each starved member, and missed with one core for both.** The last section has the runs.
+20 s, in ten runs of ten. The sections up to [the principles](#the-principles-that-were-missing) tell how it grew one rule for each bad run, and that one tells what
+replaced them.
 
 The release, on a busy machine, one run each:
 
@@ -169,3 +170,69 @@ The margins are thin: two runs were served after just 5 s. These runs came befor
 replay takes 7 to 17 s. Once level, the member must check every live batch, and falls behind again. Left to try: build the state from
 the chunks as they come, which would hash it once and not twice, and let a member that is too slow follow certified blocks with its
 ordering knowing so.
+
+## The principles that were missing
+
+About one overload seed in 80 still failed. Traces of four showed three causes, none of which another rule would have cured.
+
+**1. A node takes each block one way.** A slow member paid for votes and batches that it could not use, and for the certified block
+as well. In seed 172397 it signed 1,290 FINALIZE votes in 12 s while hundreds of blocks behind, and got 33 answers of blocks. On real
+processes a member that had caught up fell behind again at once, since live traffic at 20,000/s needs more than half a core, and its
+backfill started at that very moment. Now it [stands aside](../docs/storage.md#a-member-that-cannot-keep-up), and one signal, `Stance`,
+replaces the catch-up's own idea of "far behind" and tells ordering, backfill and snapshots.
+
+| Tried | Result |
+|---|---|
+| Stand aside after trailing the *certified* height for 150 ms | Wrong. Under overload a block takes longer than that, and three members of four stood aside at once. It now goes by the executed height, and needs over six blocks |
+| Without asking whether the member is short of CPU | Rejected on paper: a leader that withholds batches could make an honest member look absent |
+| A look every 50 ms, always | A needless timer on every member. Heartbeats now start it |
+| Lead again at once on returning | Four returns of six were followed by a view change within a second, in one run. A member now waits for a turn's length |
+| Telling gateways to leave it out | Not built. Decrypting what it drops is 2 to 3 of its 50 points of a core |
+
+**2. Finish what you began, and measure before you begin again.** "Do not load a state when a newer is sure to come" was the livelock:
+in seed 600357 the member fetched twelve states in 15 s and loaded five. That rule, and asking for the next state on finishing one, are
+gone. After a transfer, replay gets as long as the transfer took, and its gain is the price of the next. Blocks that wait for
+execution ahead of a load are passed over, since they had held one up for 4 s.
+
+**3. Only an answer that travels behind the batches can tell a loss from a queue.** A stalled gateway resends its oldest batch, and asks
+each member what it lacks. That replaces the guess from what had landed, and costs a real loss one round trip. The first version sent all
+that was lacking, which was four times the backlog where every batch was lost, so it goes by pages that double. Counting only what lies
+beyond the proven head as backlog was not needed.
+
+Thirteen hard seeds, of which five of the eleven that were run failed before. "Done" is the time from the overload's end until the plot has
+seen every node current, and cannot be under 5 s. Each change shifts the seeds, so the copies and the sweeps say more.
+
+| With | Failed | Done, median and most | Copies from gateways for each batch |
+|---|---|---|---|
+| 1 by the certified height, and 2 | 2 | 9.1 and 18.0 s | 1.12 |
+| And 3 | 1 | 9.3 and 16.3 s | 0.20 |
+| And 1 by the executed height, and blocks passed over | 0 | 5.7 and 10.1 s | 0.18 |
+
+| Overload seeds | Build | Failed | Done: median, 90th percentile, most | Over 10 s | Copies |
+|---|---|---|---|---|---|
+| 120 from 900000 | Before | 1 | 5.7, 9.4, 19.3 s | 7 | 0.96 |
+| The same | All three | 0 | 5.1, 6.0, 9.9 s | 0 | 0.15 |
+| 200 from 1000000 | And the changes below | 0 | 5.1, 5.9, 11.3 s | 2 | 0.15 |
+
+**The 1.507 s of `tidyingUpAfterAStormOfViews…` has nothing to do with resends.** No batch is lost in it. Its waits come from five view
+changes in a row for silence, with syncs of 100 ms, and any extra event shifts them: it was 1.67 s with the timer above, and passes without.
+The likely cause is the simulator, which stamps a vote with the end of its sync and then keeps later heartbeats behind it on that lane. We
+read that in `SimNetwork`, and did not test it.
+
+### On real processes
+
+With those three, a member on half a core spent about 33 of its 50 points on catching up, and replayed about 190,000 transfers a second. A
+fetch took 8 to 11 s and its load 2.5 to 4 s. All three runs failed, current after 27 to 29 s.
+
+| Change | Evidence |
+|---|---|
+| Put the state together as its chunks come | The load fell to about 1 s. The fetch did not get shorter |
+| Pace a snapshot by the schedule's period, not by the time since the last | Writing that missed one tick was slowed so as to miss the next. Members wrote one every 5 to 15 s, and then every 6 to 8 s on a lighter run |
+| Put off own snapshots for 48 units, not 12; tick ordering every 50 ms; check no certificates for it | Ordering fell from 3 points to 2. Not timed apart |
+| Pause reading only after a small read | Gateways had begun to share a connection, which the pause capped at about 10 MB/s, by arithmetic |
+
+## A bound on the log
+
+Only throughput bounded what one bank could add. Members now take `bank_bytes_per_day` from each, charged by final blocks. As a rule of
+execution it would not help, since a refused batch is stored too. To bind a lying leader as well, the excess would have to count as waste,
+from a counter in the replicated state: with a member's own counter, one that had restarted would be deposed for it. That was not built.
