@@ -35,14 +35,18 @@ public final class ForkRun {
     private static final Duration CATCHING_UP = Duration.ofSeconds(2);
     private static final Duration GLANCE = Duration.ofMillis(200);
 
+    /// Seeds take them in turn. The first eight, which every build runs, each need another record or offence.
     private static final List<Consumer<Scene>> FORKS = List.of(
             scene -> new Rollback(scene, Reach.LOCKED, Reach.COMMIT, false).play(),
             scene -> new Rollback(scene, Reach.COMMIT, Reach.LOCKED, false).play(),
-            scene -> new Rollback(scene, Reach.LOCKED, Reach.LOCKED, false).play(),
+            scene -> new Rollback(scene, Reach.VOTED, Reach.COMMIT, false).play(),
             scene -> new Rollback(scene, Reach.LOCKED, Reach.COMMIT, true).play(),
             scene -> new Split(scene, Reach.COMMIT, Reach.LOCKED).play(),
+            scene -> new Split(scene, Reach.LOCKED, Reach.COMMIT).play(),
             scene -> new Split(scene, Reach.LOCKED, Reach.LOCKED).play(),
-            scene -> new Split(scene, Reach.LOCKED, Reach.COMMIT).play());
+            scene -> new Desertion(scene).play(),
+            scene -> new Rollback(scene, Reach.LOCKED, Reach.LOCKED, false).play(),
+            scene -> new Rollback(scene, Reach.VOTED, Reach.LOCKED, false).play());
 
     private final long seed;
     private final Dice dice;

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
@@ -24,8 +27,15 @@ final class Puppet implements Adversary {
         this.own = own;
     }
 
-    int seat() {
-        return own.seat();
+    static Puppet proposerOf(BlockHeader block, List<Puppet> among) {
+        return among.stream()
+                .filter(puppet -> puppet.own.seat() == block.descent().proposer())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    ConsensusMessage.Proposal propose(BlockHeader block) {
+        return requireNonNull(hands).propose(own, block);
     }
 
     <S extends Statement> Signed<S> sign(S statement) {
@@ -37,10 +47,11 @@ final class Puppet implements Adversary {
         with.after(Duration.ZERO, () -> with.send(to, message));
     }
 
-    /// To the gateway that it last heard from.
+    /// To the gateway that it last heard from, once it has heard from one.
     void sendToBank(int bank, Message message) {
         Peer gateway = gateways.get(bank);
         if (gateway != null) send(gateway, message);
+        else requireNonNull(hands).after(Duration.ofMillis(5), () -> sendToBank(bank, message));
     }
 
     @Override

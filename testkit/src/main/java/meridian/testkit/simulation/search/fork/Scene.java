@@ -1,6 +1,7 @@
 package meridian.testkit.simulation.search.fork;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,15 @@ record Scene(
         Customer high,
         Overheard overheard) {
     private static final Duration STEP_LIMIT = Duration.ofSeconds(20);
+
+    List<Puppet> takeOverLiars() {
+        var puppets = new ArrayList<Puppet>();
+        for (SimNode liar : liars) {
+            puppets.add(new Puppet(overheard.voteOf(liar)));
+            liar.corrupt(puppets.getLast());
+        }
+        return puppets;
+    }
 
     /// The liars take all that they know with them.
     void end() {
