@@ -352,7 +352,6 @@ final class EpochService {
 
         @Override
         public void enteredView() {
-            stopwatch.enteredView();
             watch.enteredView();
         }
 
@@ -361,7 +360,7 @@ final class EpochService {
             hasUnreadProposal = true;
             stopwatch.proposed(link.header(), node.batches()::get, link.proposedNanos());
             if (link.header().descent().proposer() == consensus.leader())
-                stopwatch.votesDue(link.height(), link.proposedNanos());
+                stopwatch.votesDue(link.header().rank(), link.proposedNanos());
             watch.proposed(link);
         }
 

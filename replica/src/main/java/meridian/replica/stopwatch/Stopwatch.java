@@ -14,6 +14,7 @@ import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.MonitorMessage.Lateness;
 import meridian.protocol.stage.Stage;
 import meridian.protocol.stage.StageTotals;
+import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Vote;
 import meridian.replica.pool.Pooled;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,6 @@ public final class Stopwatch {
         commits = Stream.generate(Delay::new).limit(seats).toList();
     }
 
-    public synchronized void enteredView() {
-        votes.forEach(Delay::excuse);
-    }
-
     /// A batch that is not in the pool yet has spent no time there.
     public synchronized void proposed(BlockHeader block, Function<Hash, @Nullable Pooled> pool, long arrivedNanos) {
         double waitedNanos = 0;
@@ -50,8 +47,8 @@ public final class Stopwatch {
     }
 
     /// Only for the leader's blocks, or any member could make the others look late with one that nobody may back.
-    public synchronized void votesDue(long height, long arrivedNanos) {
-        for (Delay delay : votes) delay.due(height, arrivedNanos);
+    public synchronized void votesDue(Rank block, long arrivedNanos) {
+        for (Delay delay : votes) delay.due(block, arrivedNanos);
     }
 
     /// This member has sent the message to all others.
@@ -67,10 +64,11 @@ public final class Stopwatch {
         switch (message) {
             case Voted(var vote)
             when vote.statement().kind() == Vote.Kind.NOTARIZE ->
-                votes.get(seat).signed(vote.statement().height(), arrivedNanos);
+                votes.get(seat).signed(vote.statement().rank(), arrivedNanos);
             case Committed(var commit) ->
-                commits.get(seat).signed(commit.statement().height(), arrivedNanos);
-            case Nullified _ -> votes.get(seat).excuse();
+                commits.get(seat).signed(finalAt(commit.statement().height()), arrivedNanos);
+            case Nullified left ->
+                votes.get(seat).excuse(left.vote().statement().view());
             default -> {}
         }
     }
@@ -80,7 +78,7 @@ public final class Stopwatch {
         for (Batch batch : block.batches()) operations += batch.count();
         laps.holds(block.height(), operations);
         laps.ended(Stage.FINALIZE, block.height(), nowNanos);
-        for (Delay delay : commits) delay.due(block.height(), nowNanos);
+        for (Delay delay : commits) delay.due(finalAt(block.height()), nowNanos);
     }
 
     public synchronized void ended(Stage stage, long height, long nowNanos) {
@@ -94,11 +92,16 @@ public final class Stopwatch {
 
     public synchronized void committed(int seat, long height, long nowNanos) {
         laps.ended(Stage.COMMIT, height, nowNanos);
-        commits.get(seat).signed(height, nowNanos);
+        commits.get(seat).signed(finalAt(height), nowNanos);
     }
 
     public synchronized void certified(long height, long nowNanos) {
         laps.certified(height, nowNanos);
+    }
+
+    /// A COMMIT names no view.
+    private static Rank finalAt(long height) {
+        return new Rank(0, height);
     }
 
     public synchronized StageTotals stages() {
