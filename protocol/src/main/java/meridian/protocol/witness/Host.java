@@ -54,8 +54,10 @@ public interface Host {
         answer.accept(null);
     }
 
-    /// Runs the reader, on any thread, with the host's records and the headers of its block log.
-    default void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
+    /// Runs the reader, on any thread, with the host's records and the headers of its stored blocks. Those below
+    /// `height` may be
+    /// missing, which can spare the host a wait for old blocks.
+    default void withRecords(long height, BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
         reader.accept(Records.NONE, _ -> null);
     }
 

@@ -189,7 +189,11 @@ final class Inquest {
     }
 
     private void inquire(Set<Long> epochs, List<Certificate<?>> decisions, Runnable done) {
-        host.withRecords((records, log) -> {
+        long lowest = Stream.concat(decisions.stream(), kept.stream())
+                .mapToLong(decision -> Place.of(decision.statement()).height())
+                .min()
+                .orElseThrow();
+        host.withRecords(lowest, (records, log) -> {
             var newest = new ArrayList<Certificate<?>>();
             var proofs = new ArrayList<Misbehaviour>();
             for (long epoch : epochs) {

@@ -259,13 +259,13 @@ public final class Accountability implements Part {
 
         @Override
         public void descent(long height, long laterHeight, Consumer<@Nullable Fork> answer) {
-            withRecords((_, log) -> answer.accept(Fork.of(height, laterHeight, log)));
+            withRecords(height, (_, log) -> answer.accept(Fork.of(height, laterHeight, log)));
         }
 
         @Override
-        public void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
+        public void withRecords(long height, BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
             around.withStored(
-                    1,
+                    height,
                     stored -> reader.accept(
                             around.records(),
                             at -> Optional.ofNullable(stored.apply(at))

@@ -134,8 +134,8 @@ final class Witnesses {
         }
 
         @Override
-        public void withRecords(BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
-            reader.accept(this, height -> height <= log.size() ? log.get((int) height - 1) : null);
+        public void withRecords(long lowest, BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
+            reader.accept(this, height -> height >= lowest && height <= log.size() ? log.get((int) height - 1) : null);
         }
 
         @Override
