@@ -11,11 +11,13 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [turns](turns.md): Leading in turns, and judging a leader by its deadlines.
 - [turns-under-attack](turns-under-attack.md): What turns gave a liar, and how it was taken back.
 - [needless-view-changes](needless-view-changes.md): Skipping a slow leader in place of deposing it, and what each rule gains.
+- [blame](blame.md): Keeping liars and banks from having an honest member skipped, and why the judge is still large.
 - [leader-failure-on-machines](leader-failure-on-machines.md): What a failed leader and a swap cost on real machines.
 - [replacing-a-leader](replacing-a-leader.md): How release 1.0.0 decided to give up on a leader.
 - [pacing](pacing.md): How much a leader keeps in flight, and how often it proposes.
 - [fence](fence.md): A node that has forgotten what it signed.
 - [early-certificates](early-certificates.md): A certificate in four trips, and then three. Modelled, and not built.
+- [opening-a-view](opening-a-view.md): A view change that keeps every block that may have a certificate.
 - [early-certificates-review](early-certificates-review.md): Eighteen holes around those rules, and what closes each.
 
 ## Membership and liars

@@ -84,7 +84,7 @@ public final class PeerHealth {
         if (contacts.containsKey(peer)) contact(peer).disconnected = true;
     }
 
-    /// Its turn was slow, or has ended in a view change.
+    /// Its turn was slow, or has failed by its own doing.
     public void demote(Peer.Node peer, long nowNanos) {
         if (contacts.containsKey(peer)) contact(peer).demotedNanos = nowNanos;
     }

@@ -39,7 +39,7 @@ public enum Span {
     TURN(1500),
     /// How long a view lasts at most, if some member is left out of it.
     VIEW(55_000),
-    /// How long a member whose turn was slow or ended in a view change gets no other.
+    /// How long a member whose turn was slow or failed gets no other.
     DEMOTION(60_000),
     /// How long failed views, a leader's pauses and a bank's lateness count, and a batch stays in the pool.
     MEMORY(10_000),
