@@ -36,7 +36,7 @@ public sealed interface ConsensusMessage extends Message {
             .with(3, Nullified.class, Nullified::read)
             .with(4, Committed.class, in -> new Committed(Signed.read(in, Commit::read)))
             .with(5, VoteCertified.class, in -> new VoteCertified(Certificate.readVote(in)))
-            .with(6, ViewOpened.class, in -> new ViewOpened(Nullification.read(in)))
+            .with(6, ViewEnded.class, in -> new ViewEnded(Nullification.read(in)))
             .with(7, CommitCertified.class, in -> new CommitCertified(Certificate.readCommit(in)))
             .with(8, Heartbeat.class, Heartbeat::read)
             .with(9, WantBlock.class, in -> new WantBlock(Hash.read(in)))
@@ -179,7 +179,7 @@ public sealed interface ConsensusMessage extends Message {
         }
     }
 
-    record ViewOpened(Nullification nullification) implements ConsensusMessage {
+    record ViewEnded(Nullification nullification) implements ConsensusMessage {
         @Override
         public List<Signed<?>> statements() {
             return nullification.statements();

@@ -20,7 +20,7 @@ import meridian.protocol.message.ConsensusMessage.EarlyCertified;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Certificate;
@@ -81,7 +81,7 @@ public final class Consensus {
             case Proposal proposal when proposal.seat() == from -> admit(proposal, arrivedNanos);
             case Voted(var vote) when vote.seat() == from -> voter.count(vote, false);
             case Nullified vote when vote.vote().seat() == from -> pacemaker.receive(vote);
-            case ViewOpened(var nullification) -> moveOnIfValid(nullification);
+            case ViewEnded(var nullification) -> moveOnIfValid(nullification);
             case VoteCertified(var certificate)
             when voter.isNews(certificate.statement()) && certificate.isValid(domain, committee) -> {
                 guard.reach(certificate);
@@ -286,8 +286,8 @@ public final class Consensus {
 
     /// What brings a member of an earlier view into this one.
     public @Nullable ConsensusMessage proofOfView() {
-        Nullification opening = guard.opening();
-        if (opening != null) return new ViewOpened(opening);
+        Nullification ended = guard.nullification();
+        if (ended != null) return new ViewEnded(ended);
         Certificate<Vote> notarization = voter.notarization() != null ? voter.notarization() : guard.lock();
         return notarization == null ? null : new VoteCertified(notarization);
     }
@@ -314,7 +314,7 @@ public final class Consensus {
     private void moveOn(Nullification nullification) {
         guard.open(nullification);
         if (guard.view() == view) return;
-        around.broadcast(new ViewOpened(nullification));
+        around.broadcast(new ViewEnded(nullification));
         enterView();
     }
 

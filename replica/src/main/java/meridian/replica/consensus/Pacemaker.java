@@ -117,7 +117,7 @@ final class Pacemaker {
 
     /// A view that was entered on a notarization has begun elsewhere.
     private boolean awaitsOpening() {
-        return guard.opening() != null && guard.chain() == null && !guard.hasNullified();
+        return guard.nullification() != null && guard.chain() == null && !guard.hasNullified();
     }
 
     private static long viewOf(Nullified vote) {

@@ -17,6 +17,7 @@ import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Tally;
+import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
 import meridian.replica.signing.SigningGuard;
 import org.jspecify.annotations.Nullable;
@@ -219,8 +220,8 @@ final class Voter {
 
     /// Nothing above this height is kept, so whatever a liar sends is soon overtaken and dropped.
     long horizon() {
-        Nullification opening = guard.opening();
-        long start = opening == null ? 0 : opening.highestLock().height();
+        Nullification ended = guard.nullification();
+        long start = ended == null ? 0 : ended.highestLock().height() + Tip.MAX_ABOVE_LOCK;
         return Math.max(finalizer.height(), start) + MAX_AHEAD_BLOCKS;
     }
 }

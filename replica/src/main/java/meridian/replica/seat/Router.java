@@ -16,7 +16,7 @@ import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.ConsensusMessage.RestartQuery;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.port.Network;
@@ -130,7 +130,7 @@ final class Router {
                 OptionalLong.of(certificate.statement().epoch());
             case CommitCertified(var certificate) ->
                 OptionalLong.of(certificate.statement().epoch());
-            case ViewOpened(var nullification) -> OptionalLong.of(nullification.epoch());
+            case ViewEnded(var nullification) -> OptionalLong.of(nullification.epoch());
             case Heartbeat heartbeat -> OptionalLong.of(heartbeat.epoch());
             default -> OptionalLong.empty();
         };

@@ -36,18 +36,18 @@ record Marks(
 
     /// The marks that end with the view.
     ///
-    /// @param opening the nullification that brought the key into the view, kept to bring others there
+    /// @param nullification that which brought the key into the view, kept to bring others there
     /// @param led whether it has claimed the right to propose
     /// @param notarizedHeight that of its last NOTARIZE, or zero
     /// @param chain the highest block of the one chain that it backs
     record InView(
-            @Nullable Nullification opening,
+            @Nullable Nullification nullification,
             boolean led,
             long notarizedHeight,
             @Nullable ChainEnd chain,
             boolean nullified) {
-        static InView openedBy(@Nullable Nullification opening) {
-            return new InView(opening, false, 0, null, false);
+        static InView openedBy(@Nullable Nullification nullification) {
+            return new InView(nullification, false, 0, null, false);
         }
     }
 
@@ -60,15 +60,15 @@ record Marks(
     }
 
     Marks leading() {
-        return with(new InView(inView.opening, true, inView.notarizedHeight, inView.chain, inView.nullified));
+        return with(new InView(inView.nullification, true, inView.notarizedHeight, inView.chain, inView.nullified));
     }
 
     Marks backing(ChainEnd chain) {
-        return with(new InView(inView.opening, inView.led, inView.notarizedHeight, chain, inView.nullified));
+        return with(new InView(inView.nullification, inView.led, inView.notarizedHeight, chain, inView.nullified));
     }
 
     Marks notarizing(BlockHeader block) {
-        var next = new InView(inView.opening, inView.led, block.height(), ChainEnd.at(block), inView.nullified);
+        var next = new InView(inView.nullification, inView.led, block.height(), ChainEnd.at(block), inView.nullified);
         return with(next);
     }
 
@@ -82,7 +82,7 @@ record Marks(
     }
 
     Marks nullifying() {
-        return with(new InView(inView.opening, inView.led, inView.notarizedHeight, inView.chain, true));
+        return with(new InView(inView.nullification, inView.led, inView.notarizedHeight, inView.chain, true));
     }
 
     Marks deciding(Decision decision) {
@@ -174,7 +174,7 @@ record Marks(
 
     @Override
     public void write(Writer out) {
-        out.u64(epoch).u64(view).optional(inView.opening).bool(inView.led).u64(inView.notarizedHeight);
+        out.u64(epoch).u64(view).optional(inView.nullification).bool(inView.led).u64(inView.notarizedHeight);
         out.optional(inView.chain).bool(inView.nullified);
         out.put(locks).optional(decided).optional(committed).optional(handover);
     }

@@ -354,8 +354,9 @@ public final class SigningGuard {
         return marks.inView().nullified();
     }
 
-    public @Nullable Nullification opening() {
-        return marks.inView().opening();
+    /// What ended the view before. It need not be fit to open this one.
+    public @Nullable Nullification nullification() {
+        return marks.inView().nullification();
     }
 
     public @Nullable Certificate<Vote> lock() {

@@ -100,7 +100,7 @@ class HostileInputTest {
         assertFalse(payment.isCertified() || (read.isDone() && !read.isCompletedExceptionally()));
         assertTrue(
                 carriers.containsAll(
-                        List.of("Certified", "CommitCertified", "Offer", "Proposal", "Reply", "ViewOpened")),
+                        List.of("Certified", "CommitCertified", "Offer", "Proposal", "Reply", "ViewEnded")),
                 carriers::toString);
         consortium.network().heal();
         consortium.awaitCertificate(payment);

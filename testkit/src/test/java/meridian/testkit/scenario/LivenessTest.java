@@ -21,7 +21,7 @@ import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Vote;
@@ -50,7 +50,7 @@ class LivenessTest {
                 .network()
                 .drop(toAnyOf(locked)
                         .and(sent -> sent.carries(Nullified.class)
-                                || sent.carries(ViewOpened.class)
+                                || sent.carries(ViewEnded.class)
                                 || Plots.isHeartbeat(sent)));
         consortium.network().drop(fromAnyOf(locked).and(sent -> sent.carries(Nullified.class)));
         consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);

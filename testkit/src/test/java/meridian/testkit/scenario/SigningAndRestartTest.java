@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Statement;
@@ -84,7 +84,7 @@ class SigningAndRestartTest {
         SimNode node = consortium.node("core-4");
         var old = new ArrayList<Message>();
         consortium.network().tap((_, message) -> {
-            if (message instanceof ViewOpened && old.isEmpty()) old.add(message);
+            if (message instanceof ViewEnded && old.isEmpty()) old.add(message);
         });
         consortium
                 .network()

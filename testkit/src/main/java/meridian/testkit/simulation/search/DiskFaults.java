@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.testkit.simulation.Consortium;
@@ -81,7 +81,7 @@ final class DiskFaults {
         Volume image = node.disk().copy();
         if (!letItSign(consortium, node)) return;
         node.restore(image);
-        var news = List.of(Voted.class, VoteCertified.class, ViewOpened.class, Proposal.class);
+        var news = List.of(Voted.class, VoteCertified.class, ViewEnded.class, Proposal.class);
         var blindfold = consortium
                 .network()
                 .drop(sent -> sent.isTo(node) && news.stream().anyMatch(sent::carries));

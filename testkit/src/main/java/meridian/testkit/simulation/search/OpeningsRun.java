@@ -16,7 +16,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.ViewOpened;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Vote;
 import meridian.replica.signing.SigningRecord;
@@ -121,7 +121,7 @@ final class OpeningsRun {
                 sent -> isVote(sent, Vote.Kind.NOTARIZE),
                 sent -> isVote(sent, Vote.Kind.FINALIZE),
                 sent -> sent.carries(Proposal.class),
-                sent -> sent.carries(Nullified.class) || sent.carries(ViewOpened.class)));
+                sent -> sent.carries(Nullified.class) || sent.carries(ViewEnded.class)));
         List<SimNode> senders = dice.nextBoolean() ? consortium.members() : someOf(honest);
         List<SimNode> receivers = dice.nextBoolean() ? consortium.members() : someOf(consortium.members());
         Interference held = consortium
@@ -167,7 +167,7 @@ final class OpeningsRun {
         Interference unaware = consortium
                 .network()
                 .drop(sent -> sent.carries(Nullified.class)
-                        || sent.carries(ViewOpened.class)
+                        || sent.carries(ViewEnded.class)
                         || (sent.isTo(proposer) && sent.carries(Heartbeat.class)));
         consortium.after(ofMillis(300), unaware::end);
     }

@@ -19,7 +19,7 @@ enum Reach {
         return switch (message) {
             case Voted(var vote) -> isPassedBy(vote.statement());
             case VoteCertified(var certificate) -> isPassedBy(certificate.statement());
-            case ConsensusMessage.Nullified _, ConsensusMessage.ViewOpened _ -> this == VOTED;
+            case ConsensusMessage.Nullified _, ConsensusMessage.ViewEnded _ -> this == VOTED;
             default -> decides(message);
         };
     }
