@@ -2,8 +2,10 @@
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import time
@@ -190,16 +192,33 @@ class Consortium:
         self.admitted.add(bank.name)
         bank.run("up", *up_options)
 
-    def restart(self, parties, abandoning=()):
+    def restart(self, parties, after_a_fork=False):
         """Holds the restart ceremony, and returns the folder of its files."""
         reports = self.shared / f"restart-{time.monotonic_ns()}"
-        at_once(lambda bank: bank.run("restart", "report", "--out", reports, *["--abandon-branch"] * (bank in abandoning)), parties)
+        at_once(lambda bank: bank.run("restart", "report", "--out", reports), parties)
+        if after_a_fork:
+            parties = self.agree_on_a_branch(parties, reports)
         plan = reports / "restart.json"
         parties[0].run("restart", "plan", "--out", plan, *reports.glob("*.report.json"))
         for bank in parties:
             bank.run("restart", "sign", plan)
         at_once(lambda bank: bank.run("restart", "finish", plan), parties)
         return reports
+
+    def agree_on_a_branch(self, parties, reports):
+        """Keeps the branch that most hold, and returns the banks with those first, since they vouch to the others."""
+        blocks = {bank: json.loads((reports / f"{bank.name}.report.json").read_text()).get("certified_block") for bank in parties}
+        print(f"          the honest banks end in {len(set(blocks.values()))} different blocks")
+        chosen = statistics.mode(blocks.values())
+        planner = next(bank for bank in parties if blocks[bank] == chosen)
+        abandoned = set()
+        while (tried := planner.attempt("restart", "plan", "--out", reports / "trial.json", *reports.glob("*.report.json"))).returncode:
+            refusal = tried.stderr.splitlines()[-1]
+            named = [bank for bank in parties if bank is not planner and re.search(rf" {bank.name}\b", refusal)]
+            require("--abandon-branch" in refusal and named and abandoned.isdisjoint(named), refusal)
+            at_once(lambda bank: bank.run("restart", "report", "--out", reports, "--abandon-branch"), named)
+            abandoned.update(named)
+        return sorted(parties, key=lambda bank: (bank is not planner, bank in abandoned))
 
     def verify_receipts(self):
         genesis = self.members[-1].folder / "genesis.json"

@@ -71,6 +71,8 @@ public final class RestartFiles {
                 .put("bank", report.bank())
                 .put("certified_height", report.certifiedHeight())
                 .put("height", report.height());
+        if (report.version() > 1 && report.certificate() != null)
+            json.put("certified_block", report.certificate().statement().block().toString());
         var offers = json.putArray("offers");
         report.offers().forEach(offer -> offers.add(offer.node()));
         return json;

@@ -117,6 +117,7 @@ public final class Rehearsal {
                     !cheatingBanks().contains(bank),
                     node.name() + " holds a proof against the bank of " + member + ", which cannot have a seat");
         }
+        requireOwnBranch(reports);
         Commit last = playFrom(base.commit(), reports);
         reports.all().forEach(this::requireKept);
         dropped.addAll(lost(reports));
@@ -180,6 +181,21 @@ public final class Rehearsal {
             throw new MalformedException("block " + block.height() + " is of an epoch that has not begun");
         played.add(block);
         return commit;
+    }
+
+    /// After a fork many banks may have to report again, so all that this node's own blocks show are named at once.
+    private void requireOwnBranch(Reports reports) {
+        List<String> others = reports.all().stream()
+                .filter(report -> report.certificates()
+                        .anyMatch(held -> held.statement().height() <= height()
+                                && !isKept(held.statement().commit())
+                                && counts(ResultCertificate.of(held))))
+                .map(Report::bank)
+                .toList();
+        require(
+                others.isEmpty(),
+                "these banks hold a certificate of another branch than " + node.name() + ": "
+                        + String.join(", ", others) + Reports.AFTER_A_FORK);
     }
 
     /// The highest certificate of a block log must stay true. Its blocks are there to be fetched.
