@@ -133,7 +133,11 @@ public final class Checker implements Wiretap {
     public void restarted(List<Block> blocks) {
         early.forgetAbove(chain.height());
         for (Block block : blocks) {
-            if (block.height() > chain.height()) extend(block);
+            if (block.height() > chain.height()) {
+                extend(block);
+                // A lost member may have executed a rival that nobody had a certificate for.
+                results.put(block.height(), chain.commitAt(block.height()));
+            }
             ONE_ORDER.require(
                     chain.blockAt(block.height()).equals(block), () -> "the ceremony replaces block " + block.height());
         }
