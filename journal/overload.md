@@ -186,11 +186,11 @@ replaces the catch-up's own idea of "far behind" and tells ordering, backfill an
 | Stand aside after trailing the *certified* height for 150 ms | Wrong. Under overload a block takes longer than that, and three members of four stood aside at once. It now goes by the executed height, and needs over six blocks |
 | Without asking whether the member is short of CPU | Rejected on paper: a leader that withholds batches could make an honest member look absent |
 | A look every 50 ms, always | A needless timer on every member. Heartbeats now start it |
-| Lead again at once on returning | Four returns of six were followed by a view change within a second, in one run. A member now waits for a turn's length |
+| Lead again at once on returning | Three returns of six were followed by a view change within a second, in one run. A member now waits for a turn's length |
 | Telling gateways to leave it out | Not built. Decrypting what it drops is 2 to 3 of its 50 points of a core |
 
 **2. Finish what you began, and measure before you begin again.** "Do not load a state when a newer is sure to come" was the livelock:
-in seed 600357 the member fetched twelve states in 15 s and loaded five. That rule, and asking for the next state on finishing one, are
+in seed 600357 the member fetched twelve states in 15 s and loaded four. That rule, and asking for the next state on finishing one, are
 gone. After a transfer, replay gets as long as the transfer took, and its gain is the price of the next. Blocks that wait for
 execution ahead of a load are passed over, since they had held one up for 4 s.
 
@@ -199,7 +199,7 @@ each member what it lacks. That replaces the guess from what had landed, and cos
 that was lacking, which was four times the backlog where every batch was lost, so it goes by pages that double. Counting only what lies
 beyond the proven head as backlog was not needed.
 
-Thirteen hard seeds, of which five of the eleven that were run failed before. "Done" is the time from the overload's end until the plot has
+Thirteen hard seeds, of which six failed before. "Done" is the time from the overload's end until the plot has
 seen every node current, and cannot be under 5 s. Each change shifts the seeds, so the copies and the sweeps say more.
 
 | With | Failed | Done, median and most | Copies from gateways for each batch |
@@ -227,7 +227,7 @@ fetch took 8 to 11 s and its load 2.5 to 4 s. All three runs failed, current aft
 | Change | Evidence |
 |---|---|
 | Put the state together as its chunks come | The load fell to about 1 s. The fetch did not get shorter |
-| Pace a snapshot by the schedule's period, not by the time since the last | Writing that missed one tick was slowed so as to miss the next. Members wrote one every 5 to 15 s, and then every 6 to 8 s on a lighter run |
+| Pace a snapshot by the schedule's period, not by the time since the last | Writing that missed one tick was slowed so as to miss the next. Members wrote one every 5 to 15 s, and then every 6 to 8 s on a lighter run, but still every 6 to 14 s on heavier ones |
 | Put off own snapshots for 48 units, not 12; tick ordering every 50 ms; check no certificates for it | Ordering fell from 3 points to 2. Not timed apart |
 | Pause reading only after a small read | Gateways had begun to share a connection, which the pause capped at about 10 MB/s, by arithmetic |
 
