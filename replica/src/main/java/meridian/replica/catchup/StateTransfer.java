@@ -34,7 +34,7 @@ final class StateTransfer {
     private static final int MAX_PEERS = 4;
     private static final int TIMEOUT_PATIENCES = 4;
     /// Fetching and loading this many accounts takes about as long as replaying one operation.
-    private static final int ACCOUNTS_PER_WORK = 12;
+    private static final int ACCOUNTS_PER_WORK = 6;
     /// A watcher does not audit the blocks that it skips, so it skips only when it is much further behind.
     private static final int WATCHER_RELUCTANCE = 8;
     /// A download that would need more checks than this at its present pace is open to a better offer.
