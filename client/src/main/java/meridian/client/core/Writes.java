@@ -25,6 +25,8 @@ final class Writes {
     /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
     private static final int INDEX_SLACK = 5;
 
+    private static final long LATE_LOOK_NANOS = 3_000_000_000L;
+
     private record Held(Submission submission, long untilNanos) {}
 
     private final Environment environment;
@@ -66,13 +68,23 @@ final class Writes {
     void tick() {
         turns.forgetDepartedCallers();
         long now = environment.loop().nanoTime();
-        if (held.isEmpty() || held.element().untilNanos - now > 0) return;
-        while (!held.isEmpty() && held.element().untilNanos - now <= 0) {
+        if (held.isEmpty() || !isDue(held.element(), now)) return;
+        while (!held.isEmpty() && isDue(held.element(), now)) {
             Submission submission = held.remove().submission;
             if (isAdmitting()) admitWithFollowers(submission);
             callers.update(submission);
         }
         tenure.outbox().flush();
+    }
+
+    /// Overloaded members answer a look late. Without it the write could only be `pending`, and its caller would have
+    /// to send it until it is certified, which prolongs the overload.
+    private boolean isDue(Held write, long nowNanos) {
+        long lateNanos = nowNanos - write.untilNanos;
+        return lateNanos >= 0
+                && (lateNanos >= LATE_LOOK_NANOS
+                        || fitness.hasLookedFor(write.submission.calledNanos())
+                        || !fitness.hasQuorum());
     }
 
     void readmitWaiting() {

@@ -129,6 +129,20 @@ class TrueAnswersTest {
     }
 
     @Test
+    void aWokenWriterThatIsFullWaitsForALateLookAndThenRefuses() {
+        consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
+        overload().run();
+        writer.pause();
+        consortium.runFor(ofSeconds(1));
+        consortium.network().delay(envelope -> envelope.carries(ClientMessage.Reply.class), ofMillis(1300));
+        writer.resume();
+
+        assertEquals(
+                Status.REFUSED,
+                await(writer.submit(transfer(), null, ofSeconds(5))).status());
+    }
+
+    @Test
     void aWokenWriterThatIsFullAndCannotLookLeavesItsFirstCallsPending() {
         SimGateway spare = bank.addSpare();
         consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
