@@ -16,7 +16,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [replacing-a-leader](replacing-a-leader.md): How release 1.0.0 decided to give up on a leader.
 - [pacing](pacing.md): How much a leader keeps in flight, and how often it proposes.
 - [fence](fence.md): A node that has forgotten what it signed.
-- [early-certificates](early-certificates.md): A certificate in four trips, and then three. Modelled, and not built.
+- [early-certificates](early-certificates.md): A certificate in four trips, and then three: the rules, how members follow them, and each step's gain.
 - [opening-a-view](opening-a-view.md): A view change that keeps every block that may have a certificate.
 - [early-certificates-review](early-certificates-review.md): Eighteen holes around those rules, and what closes each.
 

@@ -1,16 +1,24 @@
 # A certificate in four trips, and then three
 
-**Nothing here is built yet.** This file has the rules, the holes found on the way to them, and the order of work. They are
-checked in [`model/early`](../model/README.md#early-certificates-not-built-yet), and have had no independent review in this form.
+Both steps are built, and on by default. This file has the rules, the holes found on the way to them, how members follow them, and
+[what each step gains](#what-each-change-gains). The rules are checked in [`model/early`](../model/README.md#early-certificates), and were
+[reviewed independently](early-certificates-review.md) before they were built. They are given here as that review left them.
+
+| Part | Rules | Its story |
+|---|---|---|
+| Members: signing, sending, records | 1-4, 6, 8-10, 13, 14, 18, 19 | [Below](#how-members-follow-the-rules) |
+| Offences and forks | What convicts | [tracing-early-forks](tracing-early-forks.md) |
+| The restart ceremony | 15-17 | [restart-over-early-certificates](restart-over-early-certificates.md) |
+| Opening a view | 20-24 | [opening-a-view](opening-a-view.md) |
 
 ## The problem
 
-A transfer takes five trips, and one leader with seven members can do it in three. An unsafe timing patch on separate
+A transfer took five trips, and one leader with seven members can do it in three. An unsafe timing patch on separate
 machines cut the median from 64 ms to 49 with four trips, and to 40 with three. A first design and its review, which found
 ten holes, were written before turns, before an epoch could begin ahead of its handover, and before execution ran ahead of
 finality. So the rules were written again against today's code, and modelled afresh.
 
-Already built: one chain in a view, `ancestors`, `lineage`, openings in first blocks, a tip in each NULLIFY (which nobody reads),
+They build on one chain in a view, `ancestors`, `lineage`, openings in first blocks, a tip in each NULLIFY,
 and execution with undo. Numbers are for seven members. In general five is 2f+1, six is all but one, two is f, and three is f+1.
 Names like `ONE_VIEW` are the model's switches: removing any of them gives a counter-example.
 
@@ -24,16 +32,16 @@ lineage, and the fields of its COMMIT. The bytes of a COMMIT, a handover and a r
    NOTARIZEs have stored everything, and it rises in the FINALIZE's own sync.
 2. **A locked OUTCOME** is for the held lock or an ancestor in the same view (`ONE_VIEW`). The marks are synced, and this
    process has broadcast that lock's FINALIZE (`OUTCOME_AFTER_SYNC`, `OUTCOME_AFTER_VOTE`). It needs no sync of its own, and may
-   follow the view's NULLIFY.
+   follow the view's NULLIFY. An ancestor must be one by parent links and by `ancestors` alike.
 3. **No OUTCOME at or above an epoch's end** (`STOP_AT_END`). The guard refuses a result with a next committee, and execution
    does not pass one. Waiting at other acts is for the undo's sake, and safety does not need it.
 4. **A new epoch** still begins only with the COMMIT certificate of the end (`ENTER_ON_HANDOVER`). As with COMMITs, no OUTCOME is signed
    while `Marks.handover` is set. A block proposed ahead is an ordinary first block: it gets no vote, and so no OUTCOME, before that.
 5. **A certificate is five identical statements** (`FULL_QUORUM`, `ONE_GRADE`, `ONE_VIEW`). Blocks that a view inherits get only their
    COMMIT certificate.
-6. **A member takes an early certificate for a finalization,** and decides its block. So a bank that holds one can read at that
-   height from any member that has the block, and reads still see only final state.
-7. **The opening** is today's: the view starts at the anchor, the notarization of the highest lock. Turns change nothing in step B.
+6. **A member takes an early certificate for a finalization,** decides its block, and shows the certificate to the others. So the
+   COMMITs follow while a quorum is up, and reads still see only certified state. One signer alone cannot serve a read at that height.
+7. **The opening** is, in step B alone, the old one: the view starts at the anchor, the notarization of the highest lock. Turns change nothing in step B.
 
 ### What convicts
 
@@ -44,7 +52,7 @@ lineage, and the fields of its COMMIT. The bytes of a COMMIT, a handover and a r
 | `two_results` | Two OUTCOMEs, or an OUTCOME and a COMMIT, with different results for **one block**. Never for one height (`TWO_RESULTS_IS_FOR_ONE_BLOCK`) |
 | `two_histories` | An OUTCOME, and a later COMMIT whose history has another result for **that block**. The exhibit must open the leaf |
 | `past_the_end` | Nothing (`PAST_THE_END_IS_FOR_COMMITS`) |
-| `vote_and_skip`, new in step C | A voted OUTCOME, and a NULLIFY of that view or a later one whose tip is absent, of an earlier view, or of that view and neither the block nor a descendant |
+| `vote_and_skip`, from step C | A voted OUTCOME, and a NULLIFY of that view or a later one whose tip is absent, of an earlier view, or of that view and neither the block nor a descendant |
 
 Both kinds of skip must count a NULLIFY of version 1 too, or a liar denies its tip for free by signing the old form. No honest key has
 one at or after the view of an OUTCOME, since the upgrade makes it leave that view.
@@ -53,11 +61,11 @@ Two whole certificates that conflict halt whoever holds them, whatever their kin
 and these records then convict three. All are kept outside `signing/`, which the fence and the ceremony destroy.
 
 8. **The newest finalization** is synced no later than the decision, and so before the COMMIT (`KEEP_FINALIZATION`). With it go the
-   headers from the block log up to its block, void ones included (`KEEP_VOID_HEADERS`). Each epoch's last stays for good. To cost no
-   second sync it can ride in the marks, if it is copied out before a key is destroyed or enters the next epoch.
+   headers from the block log up to its block, void ones included (`KEEP_VOID_HEADERS`). It is stored only with a decision that those headers join. Each epoch's
+   last stays for good. It shares the decision's sync, and is copied out before a key is destroyed.
 9. **Every opening** on the chain stays when blocks are pruned (`KEEP_EVERY_OPENING`). At a view every 55 s that is about 1,600 a day.
 10. **Undone headers.** Before the signing record lets go of a block that the block log lacks, and that lies at or under an
-    OUTCOME of this key, its header is stored for good (`KEEP_UNDONE_HEADERS`). The simple form is every such block that was ever under the held lock or the tip.
+    OUTCOME of this key, its header is stored for good (`KEEP_UNDONE_HEADERS`). The code keeps every journaled header that is never logged, and copies all out before a key is destroyed.
 
 **Beyond four liars** an early certificate may convict nobody, which the model shows with five. Two COMMIT certificates convict as today.
 
@@ -66,9 +74,10 @@ and these records then convict three. All are kept outside `signing/`, which the
 11. An early certificate answers callers and raises the read floor, and nothing else. The id index, the bank's chain and the window wait for the
     COMMIT certificate, and so do exported receipts. Each answer names its kind, and a caller may ask to wait.
 12. The gateway appends it to a file at once, and deletes it when a COMMIT certificate proves the same result at that height. After a second without one it
-    syncs the file, shows the certificate to the members (rule 6), and stores the headers and openings that they return. A mismatch is a fork, never a
-    damaged index: it halts, and publishes the certificate.
-13. A member's answer to a poll is at least the height of its lock, and of its tip if that is of the lock's view. This holds from the start of a process.
+    syncs the file, and shows the certificate to the members (rule 6) and to its witness. A mismatch is a fork, never a
+    damaged index: it halts, and publishes the certificate. One that a ceremony has voided halts nobody.
+13. A member's answer to a poll is at least the height of its highest OUTCOME, capped by its lock, or by its tip if that is of the lock's view. So it falls when a
+    later view starts lower. A new process counts all up to that cap as signed.
 
 The first design had the gateway verify every opening before it accepted a view's certificates. That puts a fetch and 10 to 15 signatures in
 the very wait that we measure, after a leader fails. Rules 1, 9 and 10 leave the openings with an honest signer instead. The price is that the proof needs
@@ -94,7 +103,7 @@ presents, where a proposer signed two branches. That has no cure: the reports lo
 
 18. **The tip.** A NOTARIZE becomes the tip if the lock is of this view (`TIP_AFTER_LOCK`), is held (`TIP_ON_HELD_LOCK`), and is at most 32 blocks below. The key must
     itself have voted for every block in between (`TIP_OVER_OWN_VOTES`). Their compact headers and PROPOSEs, and the lock's compact header, are synced with the tip. They stay until
-    the lock passes it or it is replaced. The tip outlives the view (`TIP_OUTLIVES_VIEW`) and runs on through turns. It ends with the epoch.
+    the next tip replaces them. The tip outlives the view (`TIP_OUTLIVES_VIEW`) and runs on through turns. It ends with the epoch.
 19. **A voted OUTCOME** is for the tip or an ancestor in its view, after the tip's NOTARIZE was synced and broadcast by this process. Rules 3 and 4 apply. Six identical
     ones are a certificate (`ALL_BUT_ONE`).
 20. **A NULLIFY** whose tip is of a later view than its lock, or over 32 blocks above it, is invalid (`TIP_NEEDS_LOCK_IN_VIEW`). A tip above the lock comes with the records of rule 18.
@@ -110,7 +119,7 @@ presents, where a proposer signed two branches. That has no cure: the reports lo
     lock's (`NO_NULLIFY_BELOW_LOCK`). The opener goes on collecting them. It opens at once with any valid five whose base it has, the lowest first, and otherwise fetches for all candidates.
 
 **A PROPOSE now bears on safety.** If an honest key signs two branches, rule 22 leaves out an honest member, and two liars fork the ledger (`NO_TWO_PROPOSALS`). So three of
-the guard's rules become safety rules: `LEAD_ONCE`, `SYNC_BEFORE_PROPOSE` and `TURN_ON_OWN_BLOCKS`. The simulator must catch their mutants before step C lands.
+the guard's rules become safety rules: `LEAD_ONCE`, `SYNC_BEFORE_PROPOSE` and `TURN_ON_OWN_BLOCKS`. Each has a mutant.
 
 A voted certificate needs a lock in its view, so the first blocks of every view and epoch take four trips. A change of turn does not pause it.
 
@@ -144,7 +153,7 @@ no read has to be served from speculative state, because of rule 6.
 | One SAT problem with no order of events | Fast for seven members, but a crash cannot be said in it. It can only assume what crashes leave true |
 | That, and a second problem that steps one key and shows those assumptions | Chosen. Both use one function for the offences |
 
-**Exhaustive within bounds:** the goals in [the model's page](../model/README.md#early-certificates-not-built-yet). Nothing is searched at random.
+**Exhaustive within bounds:** the goals in [the model's page](../model/README.md#early-certificates). Nothing is searched at random.
 The usual cases took 21 CPU-seconds on a busy machine, and the long ones 147 more. Each of the 59 switches has a counter-example. `OUTCOME_AFTER_SYNC` has one only together with
 `OUTCOME_AFTER_VOTE`, which implies it.
 
@@ -157,26 +166,63 @@ The usual cases took 21 CPU-seconds on a busy machine, and the long ones 147 mor
 - That the kept records are really on disk, reach one party, and yield their Merkle paths. The model shows only that they are enough, and that each is needed.
 - Progress in time. One case is worse than today: if a proposer has signed two branches and two other members are down, the five that remain may make no opening until one returns.
 
-## The order of work
+## How members follow the rules
 
-Version 2 of the formats is unreleased, so B needs no new version of anything. Rows with the same number can be built side by side.
+### The guard hands out warrants
 
-| | Work | Where | Done when |
-|---|---|---|---|
-| B1 | `Outcome`, with both grades. The number of signers comes from the statement. A sealed type for either kind of certificate. The messages for an OUTCOME with results, and for an early certificate | `protocol/vote` (`Statement`, `Signed`, `Quorum`, `Tally`), `protocol/message`, `proof/Anchor` | It has landed. All else waits for it, so keep it small |
-| B2 | The held lock, `SigningGuard.outcome`, storing blocks that a FINALIZE passed over, and sending. Rules 1 to 4, 6, 13 and 14 | `signing/{Marks,SigningGuard}`, `consensus/{Voter,Finalizer}`, `seat/{EpochService,ResultFeed}`, `FollowerListener.speculated` | The guard's tests replay holes 1 and 2 |
-| B2 | The offences, forks between any two certificates, and OUTCOMEs in the evidence lane. An undone OUTCOME is a harmless stray | `protocol/evidence`, `protocol/witness`, the vectors, `typescript/src/proof` | Each pair that an honest key can sign is tested as no offence |
-| B2 | Rules 11 and 12, with the kind in each answer | `client/core/{Assembler,Certificates,Tenure,Callers,Floor,Forks}`, `client/store`, the HTTP API | A gateway that restarts between the two certificates still halts on a mismatch |
-| B2 | Checkers: no early certificate is undone, no read falls below one, and forks convict from disks alone. Counts of early certificates and fall-backs | `testkit/invariant`, the adversaries, `scripts/mutants` | Each switch of the model has a mutant |
-| B3 | Rules 8 to 10, and tracing a fork through them | `signing/{Journal,SigningRecord}`, `storage/EpochLog`, `audit`, `witness/{ForkFinder,VoteTracer}` | Holes 4 and 5 end in three proofs |
-| B3 | Rules 15 and 16 | `restart/{Report,Reports,Salvage,Plan}`, `signing/DecidedBlocks` | A transfer with only an early certificate survives three lost disks |
-| B4 | The gateway answers from early certificates. **Not before B3** | The manual, the changelog, the seeds, separate machines | B's gain is measured by itself |
-| C1 | Rules 18 and 20: the tip's records | `Marks`, `SigningGuard.notarize`, `ConsensusMessage.Nullified` | Hole 3 is a test |
-| C1 | Rules 21 and 22, as one pure function from NULLIFYs and headers to a base | A new `vote/Opening` beside `Nullification`, `Descent`, `ChainEnd.opened` | It agrees with a brute-force count on random trees |
-| C1 | `vote_and_skip`, and proofs from the PROPOSEs in an opening | `protocol/evidence`, `witness`, TypeScript | |
-| C2 | Rules 23 and 24. `Voter.horizon` and the tree must start from the base | `consensus/{Pacemaker,Voter,BlockTree,Consensus}`, `seat/Proposer` | Views open under split tips, withheld bases and power loss |
-| C2 | Rule 17 | `restart` | |
-| C3 | Rule 19: sign and count voted OUTCOMEs. **Last,** since it is unsafe until every member opens views by rule 22 | `SigningGuard`, `ResultFeed`, `Assembler` | C's gain is measured by itself |
+An OUTCOME needs two things that come from two threads at about the same time: the result from execution, and the synced vote from the journal.
 
-B adds seven frames to a batch's fourteen, and C seven more, and [more messages have made the tail worse before](latency.md). Send a batch's results once, with the member's first
-statement on it. A member may leave out any OUTCOME, so drop them under congestion. A COMMIT must never wait for one.
+| Option | Hand-offs after the later of the two | Verdict |
+|---|---|---|
+| `SigningGuard.outcome` on the ordering loop, as planned and as COMMITs go | Two: to ordering, and on to the results loop | Not built. The ordering loop checks 13 signatures a block, and this would queue behind them |
+| The guard issues a `Warrant` for one block and grade, and the results loop signs | One | Chosen |
+
+The guard works out the warrants when it takes the vote, and the journal hands them over straight after sending it. So rule 2 holds by construction, and a
+lock from an earlier life never gets one. The results loop builds a block's proofs while the vote is still being synced. It signs nothing for a block
+with no subscriber's batch, so an idle ledger has no OUTCOMEs, and its polls and reads are as before.
+
+### Frames
+
+Frames, not bytes, are what a member spends its CPU on, and three statements a block would have tripled those to gateways.
+
+- A bank's results go once, with the member's first statement to that gateway. A gateway that missed them takes any other member's copy, or asks.
+- A later statement waits up to 16 ms for the next frame, unless the gateway's subscription says that its callers need that kind. A member cannot know
+  this itself: it does not see the others' OUTCOMEs, and two liars can vote and then withhold theirs. The gateway sees which certificates answer its callers.
+- Later statements are sent whole. A bare signature would save about 150 of 260 bytes, but the witness and the gateway could then check it only against an
+  earlier frame, which they may have missed.
+- The plan had OUTCOMEs dropped under congestion. No rule does that: execution stops speculating when it lags, and then there are none.
+
+### The records
+
+The plan put the finalization in the marks, which are written three times a block. It is an entry of its own instead, written once, and written again if it
+would otherwise hold on to an old segment. The tip is stored as its trail, which is never trimmed: that is about 1 KB in each sync, and one case fewer.
+
+What the signing record lets go and the block log lacks goes to `annals/`, with each view's first header. That log is synced on another thread, since it is written just
+after a view change. It has no index until a fork makes someone read it. A node that joins by a state transfer has no earlier openings, so a tracer asks every node.
+
+### What each change gains
+
+In the simulator, so these count trips and not CPU: seven members in four sites that are 10 ms apart, four banks, 2,400 transfers/s for 4 s, one seed.
+The wait is the mean from a batch's sending to the caller's certificate. Frames and bytes are those from a member to a gateway, for each block with that bank's batches.
+
+| | Wait, ms | With two members down | Frames | With two down | Bytes |
+|---|---|---|---|---|---|
+| Waiting for COMMITs, on the new code | 57.5 | 63.5 | 2.0 | 2.0 | 1,082 |
+| Step B | 45.1 | 49.0 | 1.04 | 1.05 | 811 |
+| Steps B and C | 33.5 | 49.2 | 1.04 | 2.0 | 1,076 |
+| B and C, every statement sent at once | 33.7 | 49.1 | 3.0 | 3.0 | 1,089 |
+
+Each step takes off one trip and a little more. Sharing frames costs the caller nothing, and makes the COMMIT certificate 4 ms later.
+On `main`, 1455d753 is step B with the openings of C, and its child ea0f2f02 adds only the voted OUTCOME.
+
+**The price is in reads.** A read that must not fall below an early certificate waits for that height's COMMITs, one or two trips later than before.
+
+### Evidence
+
+`scripts/outcome-mutants` removes each of 27 safeguards, and a test fails for each. Most are the guard's unit tests, which replay holes 1 to 5 and findings 1, 6, 8 and 15 of the
+review, because seeds seldom reach what needs three liars or a restored disk.
+
+The new messages moved two tests' timing, and both showed older faults:
+
+- A woken writer with a batch in flight did not fetch the other gateway's work until its next resend. The first guess, a back-off left over from empty probes, was wrong.
+- A slow member's vote that came after its view had ended counted as a prompt one in the next, so the members that caused view changes looked on time.
