@@ -38,11 +38,18 @@ The plot `forks` needs no liar that knows the protocol. For a fork between views
 in between. For one within a view, they sign whatever each half signs. The liars then vanish and everyone loses power twice, with a catch-up
 in between, before any evidence may pass. In three runs of four the members' own messages stay blocked too, so that only the records can convict.
 
+150 seeds of its ten forks passed. The slowest took 4.2 simulated seconds from the last return of power to three proofs and a halt on every
+honest node. Holes 4 and 5 are among the ten, and the mutants `keep-void-headers` and `keep-undone-headers` failed only there.
+
+Two removals are caught by unit tests alone. Without the comparison of an opening's PROPOSEs, the members who receive that opening still compare
+them as they arrive. And an OUTCOME above an epoch's end, counted as `past_the_end`, failed none of the seeds of `faults` that ran in 100 s.
+
 `OmissionsTest` checks step C's argument on 5,000 random trees: whenever a valid opening drops a voted block, its own tips and PROPOSEs
 convict three.
 
 ## Left
 
+- No fork with an early certificate was traced on real processes, and none in the plot has pruned blocks.
 - A lying member can show a finalization from the start of a long epoch. A node that has pruned that block then reads every opening since, about
   1,600 for each day, but only while an early certificate is unconfirmed there.
 - A path between two branches of one view needs headers of that view. If every node has pruned them, only openings are left.
