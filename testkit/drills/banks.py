@@ -207,17 +207,26 @@ class Consortium:
 
     def agree_on_a_branch(self, parties, reports):
         """Keeps the branch that most hold, and returns the banks with those first, since they vouch to the others."""
+        def abandon(banks):
+            for bank in banks:
+                bank.run("restart", "report", "--out", reports, "--abandon-branch")
+                abandoned.add(bank)
+
+        def trial(bank):
+            return bank.attempt("restart", "plan", "--out", reports / f"trial-{bank.name}.json", *reports.glob("*.report.json"))
+
+        abandoned = set()
         blocks = {bank: json.loads((reports / f"{bank.name}.report.json").read_text()).get("certified_block") for bank in parties}
         print(f"          the honest banks end in {len(set(blocks.values()))} different blocks")
-        chosen = statistics.mode(blocks.values())
-        planner = next(bank for bank in parties if blocks[bank] == chosen)
-        abandoned = set()
-        while (tried := planner.attempt("restart", "plan", "--out", reports / "trial.json", *reports.glob("*.report.json"))).returncode:
+        abandon([bank for bank, tried in zip(parties, at_once(trial, parties)) if "of both branches" in tried.stderr])
+        whole = [bank for bank in parties if bank not in abandoned]
+        chosen = statistics.mode(blocks[bank] for bank in whole)
+        planner = next(bank for bank in whole if blocks[bank] == chosen)
+        while (tried := trial(planner)).returncode:
             refusal = tried.stderr.splitlines()[-1]
             named = [bank for bank in parties if bank is not planner and re.search(rf" {bank.name}\b", refusal)]
             require("--abandon-branch" in refusal and named and abandoned.isdisjoint(named), refusal)
-            at_once(lambda bank: bank.run("restart", "report", "--out", reports, "--abandon-branch"), named)
-            abandoned.update(named)
+            abandon(named)
         return sorted(parties, key=lambda bank: (bank is not planner, bank in abandoned))
 
     def verify_receipts(self):

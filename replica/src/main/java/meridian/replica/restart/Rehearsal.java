@@ -293,7 +293,8 @@ public final class Rehearsal {
 
         @Override
         public void diverged(Divergence divergence) {
-            restored.completeExceptionally(new MalformedException(node.name() + ": " + divergence.describe()));
+            restored.completeExceptionally(new MalformedException(node.name() + ": " + divergence.describe()
+                    + ". After a fork its blocks are of both branches, so report again with --abandon-branch"));
         }
     }
 }
