@@ -104,6 +104,20 @@ class GatewayApiTest {
     }
 
     @Test
+    void anAnswerNamesItsCertificateAndACallerCanWaitForCommits() throws Exception {
+        UUID id = randomUUID();
+        String body = transfer(id, "B01-999999", "B02-1", "1.00");
+        Answer first = pay(body);
+        assertEquals(first.field("height"), get("/v1/transfers/" + id).field("height"));
+        assertEquals(id, provenId(get("/v1/transfers/" + id + "/receipt").json()));
+        Answer committed = post("/v1/transfers?await=commit", transfer(randomUUID(), "B01-999999", "B02-1", "1.00"));
+
+        assertTrue(List.of("voted", "locked", "commit").contains(first.field("certificate")), first.text());
+        assertEquals("commit", committed.field("certificate"));
+        assertEquals("bad_parameter", post("/v1/transfers?await=locked", body).field("error"));
+    }
+
+    @Test
     void anArrayAppliesInOrderAndAnInvalidElementStopsOnlyItself() throws Exception {
         UUID repeated = randomUUID();
         Answer answer = pay("["
