@@ -40,6 +40,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Reads reads;
     final Balances balances;
     final Receipts receipts;
+    final Survey survey;
     final Forks forks;
     final Rosters rosters;
 
@@ -66,6 +67,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         certificates = new Certificates(environment, budget, this);
         nodes = new Nodes(environment, certificates.epochs().current());
         queries = new Queries(environment, nodes, certificates);
+        survey = new Survey(environment, nodes, queries);
         mail = new Mail(loop, queries::isOpen, this::receive);
         var proven = new ProvenBatches();
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
@@ -334,6 +336,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         receipts.review();
         balances.expire();
         floor.tick();
+        if (tenure.isLive()) survey.tick();
         tenure.tick();
         spare.tick();
         guests.tick();

@@ -16,6 +16,7 @@ import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /// Chooses whom to ask. A gateway stays with a node for as long as it answers, and each gateway starts at a random one.
+/// Reads go to the [Quickest] standby once that is known.
 final class Nodes {
     /// A node that let a question time out is passed over for this long.
     private static final long AVOID_NANOS = 2_000_000_000L;
@@ -36,6 +37,8 @@ final class Nodes {
         /// they are back first. They may all have pruned a quiet bank's tail, so after a few attempts the
         /// archives are asked too. Members take turns, as archives do.
         TAIL,
+        /// Each standby in turn, to time it.
+        SURVEY,
         /// They hear of a block first.
         MEMBERS
     }
@@ -50,9 +53,7 @@ final class Nodes {
 
         Peer.@Nullable Node reachable() {
             for (int tried = 0; tried < peers.size(); tried++, cursor++) {
-                Long slow = slowNanos.get(current());
-                boolean avoided = slow != null && loop.nanoTime() - slow < AVOID_NANOS;
-                if (!avoided && !gone.contains(current())) return current();
+                if (isReachable(current())) return current();
             }
             return null;
         }
@@ -73,6 +74,8 @@ final class Nodes {
     private final Pool followers;
     private final Pool standbys;
     private final Pool members;
+    private final Pool surveyed;
+    private final Quickest quickest = new Quickest();
     private long lastArrivalNanos;
     private Peer.@Nullable Node trickler;
     private long trickledNanos;
@@ -82,6 +85,7 @@ final class Nodes {
         lastArrivalNanos = loop.nanoTime();
         followers = new Pool(environment.random().nextInt());
         standbys = new Pool(environment.random().nextInt());
+        surveyed = new Pool(standbys.cursor);
         members = new Pool(environment.random().nextInt());
         update(environment.roster(), committee);
     }
@@ -96,6 +100,8 @@ final class Nodes {
                 .filter(node -> !node.isWatcher())
                 .map(Node::peer)
                 .toList();
+        surveyed.peers.stream().filter(peer -> !standbys.peers.contains(peer)).forEach(quickest::failed);
+        surveyed.peers = standbys.peers;
     }
 
     static List<Peer.Node> peersOf(Committee committee) {
@@ -108,17 +114,23 @@ final class Nodes {
         return members.peers;
     }
 
+    int standbyCount() {
+        return standbys.peers.size();
+    }
+
     /// Attempts count from 0.
     Peer.Node pick(Route route, int attempt) {
         if (route == Route.TAIL && attempt >= TAIL_ATTEMPTS) return pick(Route.ARCHIVES, attempt);
         Peer.Node chosen = switch (route) {
             case FOLLOWERS -> follower(attempt);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
+            case SURVEY -> surveyed.reachable();
             case TAIL, MEMBERS -> null;
         };
         if (chosen == null) chosen = members.reachable();
         if (chosen == null) chosen = members.current();
         if (route == Route.ARCHIVES || route == Route.TAIL) leave(chosen);
+        if (route == Route.SURVEY) surveyed.leave(chosen);
         return chosen;
     }
 
@@ -126,12 +138,28 @@ final class Nodes {
         int turn = attempt % 3;
         // Without a quorum a member's state may be above every certificate, and then only a standby can answer.
         if (turn == 0 && attempt > 0 && standbys.reachable() == null) standbys.peers.forEach(slowNanos::remove);
+        Peer.Node nearest = quickest.chosen();
+        if (turn == 0 && nearest != null && isReachable(nearest)) return nearest;
         Peer.Node standby = turn == 0 ? standbys.reachable() : null;
         return standby != null || turn == 2 ? standby : followers.reachable();
     }
 
+    private boolean isReachable(Peer.Node peer) {
+        Long slow = slowNanos.get(peer);
+        return (slow == null || loop.nanoTime() - slow >= AVOID_NANOS) && !gone.contains(peer);
+    }
+
+    void surveyed(Peer.Node peer, long tookNanos) {
+        if (standbys.peers.contains(peer)) quickest.answered(peer, tookNanos);
+    }
+
     /// The node was unable or wrong.
-    void leave(Peer.Node peer) {
+    void failed(Peer.Node peer) {
+        quickest.failed(peer);
+        leave(peer);
+    }
+
+    private void leave(Peer.Node peer) {
         followers.leave(peer);
         standbys.leave(peer);
         members.leave(peer);
@@ -146,7 +174,7 @@ final class Nodes {
     /// Whom to ask for a page of the feed, in place of the node that was picked.
     Peer.Node forFeed(Peer.Node picked, int attempt) {
         if (!picked.equals(trickler) || loop.nanoTime() - trickledNanos > AVOID_NANOS) return picked;
-        leave(picked);
+        failed(picked);
         Peer.Node next = pick(Route.FOLLOWERS, attempt);
         return next.equals(picked) ? pick(Route.MEMBERS, attempt) : next;
     }

@@ -96,6 +96,7 @@ final class Queries {
     boolean replied(Peer.Node from, ClientMessage.Reply reply) {
         Open<?> query = open.get(reply.id());
         if (query == null) return false;
+        long tookNanos = loop.nanoTime() - query.askedNanos;
         certificates.follow(reply.handovers());
         Anchor anchor = certificates.verify(reply.anchor());
         if (!open.containsKey(reply.id())) return false;
@@ -103,6 +104,7 @@ final class Queries {
             nodes.cutFeedShort(from);
         boolean settled = anchor != null && query.settle(reply.finding(), anchor);
         if (!settled) declined(from, reply.id());
+        else if (query.route == Nodes.Route.SURVEY && from.equals(query.asked)) nodes.surveyed(from, tookNanos);
         return settled;
     }
 
@@ -141,12 +143,12 @@ final class Queries {
     }
 
     private void attempt(Open<?> query) {
-        if (query.asked != null) nodes.leave(query.asked);
+        if (query.asked != null) nodes.failed(query.asked);
         Peer.Node peer = nodes.pick(query.route, query.attempts);
         if (query.declined && peer.equals(query.asked) && nodes.members().contains(peer)) {
             // All the others were slow, which is still better than a no.
             nodes.forgiveSlowness();
-            nodes.leave(peer);
+            nodes.failed(peer);
             peer = nodes.pick(query.route, query.attempts);
         }
         if (query.question instanceof Question.Feed) peer = nodes.forFeed(peer, query.attempts);
@@ -173,7 +175,7 @@ final class Queries {
             attempt(query);
         } else {
             close(id);
-            if (query.asked != null) nodes.leave(query.asked);
+            if (query.asked != null) nodes.failed(query.asked);
             query.future.completeExceptionally(new UnavailableException("no node proved an answer in time"));
         }
     }
