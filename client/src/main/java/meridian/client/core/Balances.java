@@ -106,7 +106,7 @@ final class Balances {
         var question = new Question.Balance(wants.stream().map(Want::account).toList(), least);
         var _ = queries.ask(
                         question,
-                        Nodes.Route.FOLLOWERS,
+                        queries.routeFor(least, wants.size()),
                         deadlineNanos,
                         (found, anchor) -> check(question, found, anchor))
                 .whenComplete((proofs, failure) -> {

@@ -1,5 +1,8 @@
 package meridian.client.core;
 
+import meridian.protocol.flow.TokenBucket;
+import java.util.stream.Stream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +29,9 @@ final class Nodes {
 
     private static final int TAIL_ATTEMPTS = 4;
 
+    /// What one gateway may ask of members that a standby could prove a trip later. Members are busy with payments.
+    private static final int PROOFS_AHEAD_PER_SECOND = 1000;
+
     enum Route {
         /// A standby, since members are busy with payments and watchers hear of a block last. Every third attempt goes
         /// to a member in case all followers lag, and the one before it to any follower.
@@ -37,7 +43,9 @@ final class Nodes {
         /// they are back first. They may all have pruned a quiet bank's tail, so after a few attempts the
         /// archives are asked too. Members take turns, as archives do.
         TAIL,
-        /// Each standby in turn, to time it.
+        /// The quickest member first, which has a certificate one trip before any standby, and then as [#FOLLOWERS].
+        AHEAD,
+        /// Each standby and member in turn, to time it.
         SURVEY,
         /// They hear of a block first.
         MEMBERS
@@ -76,6 +84,8 @@ final class Nodes {
     private final Pool members;
     private final Pool surveyed;
     private final Quickest quickest = new Quickest();
+    private final Quickest quickestMember = new Quickest();
+    private final TokenBucket proofsAhead;
     private long lastArrivalNanos;
     private Peer.@Nullable Node trickler;
     private long trickledNanos;
@@ -85,6 +95,7 @@ final class Nodes {
         lastArrivalNanos = loop.nanoTime();
         followers = new Pool(environment.random().nextInt());
         standbys = new Pool(environment.random().nextInt());
+        proofsAhead = new TokenBucket(PROOFS_AHEAD_PER_SECOND, Duration.ofMillis(250), loop.nanoTime());
         surveyed = new Pool(standbys.cursor);
         members = new Pool(environment.random().nextInt());
         update(environment.roster(), committee);
@@ -100,8 +111,9 @@ final class Nodes {
                 .filter(node -> !node.isWatcher())
                 .map(Node::peer)
                 .toList();
-        surveyed.peers.stream().filter(peer -> !standbys.peers.contains(peer)).forEach(quickest::failed);
-        surveyed.peers = standbys.peers;
+        surveyed.peers = Stream.concat(standbys.peers.stream(), members.peers.stream()).toList();
+        quickest.keepOnly(standbys.peers);
+        quickestMember.keepOnly(members.peers);
     }
 
     static List<Peer.Node> peersOf(Committee committee) {
@@ -114,8 +126,15 @@ final class Nodes {
         return members.peers;
     }
 
-    int standbyCount() {
-        return standbys.peers.size();
+    int surveyedCount() {
+        return surveyed.peers.size();
+    }
+
+    /// For a read of that many proofs.
+    ///
+    /// @param isAhead it waits for a height whose COMMIT certificate has not been seen yet
+    Route forRead(boolean isAhead, int proofs) {
+        return isAhead && proofsAhead.tryTake(proofs, loop.nanoTime()) ? Route.AHEAD : Route.FOLLOWERS;
     }
 
     /// Attempts count from 0.
@@ -124,6 +143,7 @@ final class Nodes {
         Peer.Node chosen = switch (route) {
             case FOLLOWERS -> follower(attempt);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
+            case AHEAD -> attempt == 0 && isReachable(quickestMember.chosen()) ? quickestMember.chosen() : follower(Math.max(0, attempt - 1));
             case SURVEY -> surveyed.reachable();
             case TAIL, MEMBERS -> null;
         };
@@ -138,24 +158,26 @@ final class Nodes {
         int turn = attempt % 3;
         // Without a quorum a member's state may be above every certificate, and then only a standby can answer.
         if (turn == 0 && attempt > 0 && standbys.reachable() == null) standbys.peers.forEach(slowNanos::remove);
-        Peer.Node nearest = quickest.chosen();
-        if (turn == 0 && nearest != null && isReachable(nearest)) return nearest;
+        if (turn == 0 && isReachable(quickest.chosen())) return quickest.chosen();
         Peer.Node standby = turn == 0 ? standbys.reachable() : null;
         return standby != null || turn == 2 ? standby : followers.reachable();
     }
 
-    private boolean isReachable(Peer.Node peer) {
+    private boolean isReachable(Peer.@Nullable Node peer) {
+        if (peer == null) return false;
         Long slow = slowNanos.get(peer);
         return (slow == null || loop.nanoTime() - slow >= AVOID_NANOS) && !gone.contains(peer);
     }
 
     void surveyed(Peer.Node peer, long tookNanos) {
         if (standbys.peers.contains(peer)) quickest.answered(peer, tookNanos);
+        if (members.peers.contains(peer)) quickestMember.answered(peer, tookNanos);
     }
 
     /// The node was unable or wrong.
     void failed(Peer.Node peer) {
         quickest.failed(peer);
+        quickestMember.failed(peer);
         leave(peer);
     }
 

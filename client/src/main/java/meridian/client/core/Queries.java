@@ -87,6 +87,11 @@ final class Queries {
         return query.future;
     }
 
+    /// See [Nodes#forRead].
+    Nodes.Route routeFor(long minHeight, int proofs) {
+        return nodes.forRead(minHeight > certificates.height(), proofs);
+    }
+
     /// Whether a reply may still be of use. For any thread.
     boolean isOpen(long id) {
         return openIds.contains(id);

@@ -1,14 +1,15 @@
 package meridian.client.core;
 
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import meridian.protocol.committee.Peer;
 import org.jspecify.annotations.Nullable;
 
-/// Which standby answers soonest. A read must wait for the COMMITs of what was certified early, and wins that time back
+/// Which of some nodes answers soonest. A read must wait for the COMMITs of what was certified early, and wins that time back
 /// by staying in its own site.
 final class Quickest {
-    /// Standbys that are closer than this count as equal, so the gateways of one site stay spread over them.
+    /// Nodes that are closer than this count as equal, so the gateways of one site stay spread over them.
     private static final long MARGIN_NANOS = 4_000_000;
 
     /// The last two, since any one may have waited for a handshake or a block.
@@ -25,14 +26,18 @@ final class Quickest {
         return chosen;
     }
 
-    void answered(Peer.Node standby, long tookNanos) {
-        times.merge(standby, new Times(tookNanos, tookNanos), (old, _) -> new Times(tookNanos, old.lastNanos));
+    void answered(Peer.Node node, long tookNanos) {
+        times.merge(node, new Times(tookNanos, tookNanos), (old, _) -> new Times(tookNanos, old.lastNanos));
         choose();
     }
 
     /// It is passed over until it has been timed again.
     void failed(Peer.Node node) {
         if (times.remove(node) != null) choose();
+    }
+
+    void keepOnly(List<Peer.Node> nodes) {
+        if (times.keySet().retainAll(nodes)) choose();
     }
 
     private void choose() {

@@ -69,7 +69,7 @@ final class Reads {
 
     /// The bank's state, which is also compared with the gateway's own chain.
     CompletableFuture<Head> head(long minHeight, long deadlineNanos) {
-        return head(minHeight, Nodes.Route.FOLLOWERS, deadlineNanos);
+        return head(minHeight, queries.routeFor(minHeight, 1), deadlineNanos);
     }
 
     CompletableFuture<Head> head(long minHeight, Nodes.Route route, long deadlineNanos) {

@@ -4,7 +4,7 @@ import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 
-/// Times the standbys in turn for as long as the bank reads, with a question that none of them has to wait for.
+/// Times the standbys and members in turn for as long as the bank reads, with a question that none of them has to wait for.
 final class Survey {
     private static final long PAUSE_NANOS = 500_000_000;
     private static final long IDLE_NANOS = 60_000_000_000L;
@@ -32,13 +32,13 @@ final class Survey {
 
     void reading() {
         long now = loop.nanoTime();
-        if (now - readNanos >= IDLE_NANOS) hurried = FIRST_ROUNDS * nodes.standbyCount();
+        if (now - readNanos >= IDLE_NANOS) hurried = FIRST_ROUNDS * nodes.surveyedCount();
         readNanos = now;
     }
 
     void tick() {
         long now = loop.nanoTime();
-        if (nodes.standbyCount() < 2 || now - readNanos >= IDLE_NANOS || now - nextNanos < 0) return;
+        if (now - readNanos >= IDLE_NANOS || now - nextNanos < 0) return;
         if (hurried > 0) hurried--;
         nextNanos = hurried > 0 ? now : now + PAUSE_NANOS;
         var _ = queries.ask(
