@@ -274,11 +274,10 @@ public final class Gateway implements Receiver {
     }
 
     private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
-        return deadline -> engine.reads.whileLive(
-                () -> {
- engine.survey.reading();
- return engine.floor.above(minHeight, deadline, floor -> body.at(floor, deadline));
-});
+        return deadline -> engine.reads.whileLive(() -> {
+            engine.survey.reading();
+            return engine.floor.above(minHeight, deadline, floor -> body.at(floor, deadline));
+        });
     }
 
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {

@@ -1,7 +1,5 @@
 package meridian.client.core;
 
-import meridian.protocol.flow.TokenBucket;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -111,7 +111,8 @@ final class Nodes {
                 .filter(node -> !node.isWatcher())
                 .map(Node::peer)
                 .toList();
-        surveyed.peers = Stream.concat(standbys.peers.stream(), members.peers.stream()).toList();
+        surveyed.peers =
+                Stream.concat(standbys.peers.stream(), members.peers.stream()).toList();
         quickest.keepOnly(standbys.peers);
         quickestMember.keepOnly(members.peers);
     }
@@ -143,7 +144,10 @@ final class Nodes {
         Peer.Node chosen = switch (route) {
             case FOLLOWERS -> follower(attempt);
             case ARCHIVES -> attempt % 2 == 0 ? standbys.reachable() : null;
-            case AHEAD -> attempt == 0 && isReachable(quickestMember.chosen()) ? quickestMember.chosen() : follower(Math.max(0, attempt - 1));
+            case AHEAD ->
+                attempt == 0 && isReachable(quickestMember.chosen())
+                        ? quickestMember.chosen()
+                        : follower(Math.max(0, attempt - 1));
             case SURVEY -> surveyed.reachable();
             case TAIL, MEMBERS -> null;
         };

@@ -1,12 +1,13 @@
 package meridian.client.core;
 
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import meridian.protocol.committee.Peer;
 import org.jspecify.annotations.Nullable;
 
-/// Which of some nodes answers soonest. A read must wait for the COMMITs of what was certified early, and wins that time back
+/// Which of some nodes answers soonest. A read must wait for the COMMITs of what was certified early, and wins that
+/// time back
 /// by staying in its own site.
 final class Quickest {
     /// Nodes that are closer than this count as equal, so the gateways of one site stay spread over them.

@@ -4,7 +4,8 @@ import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 
-/// Times the standbys and members in turn for as long as the bank reads, with a question that none of them has to wait for.
+/// Times the standbys and members in turn for as long as the bank reads, with a question that none of them has to wait
+/// for.
 final class Survey {
     private static final long PAUSE_NANOS = 500_000_000;
     private static final long IDLE_NANOS = 60_000_000_000L;

@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.GatewayState;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -106,6 +107,8 @@ class FailoverTest {
     @ParameterizedTest
     @EnumSource
     void theSpareServesWithinAMomentAndKeepsTheBankWhenTheWriterReturns(Failure failure) {
+        // Voted OUTCOMEs have left within 15 ms, and would still reach a writer that is then cut off.
+        bank.waitFor(Await.COMMIT);
         Payment inFlight = alice.pay(bob, 1);
         consortium.runFor(ofMillis(15));
         Runnable cure = fail(writer, failure);

@@ -47,7 +47,8 @@ class NearReadsTest {
     void aHeightThatIsOnlyCertifiedEarlyIsReadFromTheMemberOfItsOwnSite() {
         read(consortium.awaitCertificate(alice.pay(bob, 1)).answer().height(), 1);
         assertEquals(1, provers.size());
-        assertTrue(provers.getFirst().site() == gateway.site() && provers.getFirst().isVoting());
+        assertTrue(provers.getFirst().site() == gateway.site()
+                && provers.getFirst().isVoting());
     }
 
     @Test
