@@ -1,5 +1,6 @@
 package meridian.replica.archive;
 
+import java.security.MessageDigest;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
@@ -28,7 +29,13 @@ record FrameTable(List<Frame> frames) implements Writable {
     }
 
     static Hash hashOf(byte[] frameOrTable) {
-        return Hash.of(Sha256.digest().digest(frameOrTable));
+        return hashOf(frameOrTable, 0, frameOrTable.length);
+    }
+
+    static Hash hashOf(byte[] bytes, int offset, int length) {
+        MessageDigest digest = Sha256.digest();
+        digest.update(bytes, offset, length);
+        return Hash.of(digest.digest());
     }
 
     /// The frames from the one that holds this height on.

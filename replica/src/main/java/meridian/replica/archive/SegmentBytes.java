@@ -1,5 +1,6 @@
 package meridian.replica.archive;
 
+import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Reader;
 import meridian.replica.archive.FrameTable.Frame;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param <E> what says that the copy is out of reach
 interface SegmentBytes<E extends Exception> {
+    /// Many frames are checked with one read, since a call to a store costs more than their hashing.
+    int RUN_BYTES = 4 << 20;
+
     /// Whatever lies there, or null if the copy is gone.
     byte @Nullable [] unchecked(long offset, int length) throws E;
 
@@ -27,8 +31,19 @@ interface SegmentBytes<E extends Exception> {
     default boolean isIntact(SealedSegment segment) throws E {
         FrameTable table = table(segment);
         if (table == null) return false;
-        for (Frame frame : table.frames()) {
-            if (frame(frame) == null) return false;
+        for (List<Frame> left = table.frames(); !left.isEmpty(); ) {
+            long start = left.getFirst().offset();
+            List<Frame> run = left.stream()
+                    .takeWhile(frame -> frame.offset() - start < RUN_BYTES)
+                    .toList();
+            int length = (int) (run.getLast().offset() - start) + run.getLast().bytes();
+            byte[] bytes = unchecked(start, length);
+            if (bytes == null || bytes.length != length) return false;
+            for (Frame frame : run) {
+                Hash hash = FrameTable.hashOf(bytes, (int) (frame.offset() - start), frame.bytes());
+                if (!hash.equals(frame.hash())) return false;
+            }
+            left = left.subList(run.size(), left.size());
         }
         return true;
     }
