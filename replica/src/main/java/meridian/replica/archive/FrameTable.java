@@ -1,8 +1,8 @@
 package meridian.replica.archive;
 
-import java.security.MessageDigest;
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.security.MessageDigest;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;

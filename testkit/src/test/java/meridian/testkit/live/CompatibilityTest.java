@@ -59,7 +59,7 @@ class CompatibilityTest {
         cluster = unpack(ARCHIVE, dir);
     }
 
-    private static Cluster unpack(Path archive, Path dir) throws IOException {
+    static Cluster unpack(Path archive, Path dir) throws IOException {
         try (var zip = FileSystems.newFileSystem(archive);
                 var entries = Files.walk(zip.getPath(""))) {
             for (Path entry : entries.toList()) {

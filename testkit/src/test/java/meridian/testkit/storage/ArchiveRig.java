@@ -29,7 +29,7 @@ import meridian.testkit.simulation.machine.Dice;
 import org.jspecify.annotations.Nullable;
 
 /// One life of a node's storage and nothing else, on the test's thread, with segments of a few blocks.
-final class ArchiveRig implements Platform, Loop {
+public final class ArchiveRig implements Platform, Loop {
     static final Signer IDENTITY = Ed25519.SCHEME.signer(new byte[32]);
     private static final int LOG_SEGMENT_BYTES = 6000;
 
@@ -43,7 +43,7 @@ final class ArchiveRig implements Platform, Loop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long nanos;
 
-    ArchiveRig(Genesis genesis, Disk disk, @Nullable ObjectStore objects) {
+    public ArchiveRig(Genesis genesis, Disk disk, @Nullable ObjectStore objects) {
         this(genesis, disk, objects, IDENTITY);
     }
 
@@ -59,7 +59,7 @@ final class ArchiveRig implements Platform, Loop {
     }
 
     /// Lets it seal, upload and scan for some seconds.
-    ArchiveRig run(int seconds) {
+    public ArchiveRig run(int seconds) {
         for (int second = 0; second < seconds; second++) {
             upkeep.tick(new Upkeep.Terms(Long.MAX_VALUE, 0, true, false));
             for (Runnable task; (task = tasks.poll()) != null; ) task.run();
