@@ -36,11 +36,12 @@ FINALIZEs. So the plot `ceremony` withholds votes on purpose, at 0.6 CPU-seconds
 | The same with voted ones too | 299 passed. 296 of them restarted over a block with only an early certificate, and their plans named 74 disputed blocks. Seed 284 is below |
 | Eight mutants: the held lock, the finalization, the tip, the gateways' certificates, their rank, the need for proof, the order of locks, and the naming | Each was caught within 39 seeds |
 | `early-restart --wipe-gateway`, seven banks on real processes | A locked certificate of height 29, when 28 was the last that anyone knew to be final. Three members and the gateway were wiped, and the transfer kept its height and index |
+| `early-restart`, once members signed voted OUTCOMEs | The same for a voted certificate, which the gateway presented |
 | Seven nodes of release 1.0.0, killed under load, and three wiped | This build's ceremony kept the three decided blocks above the highest certificate, and the next payment applied |
 | Three members that withhold FINALIZE under load, and are then wiped | The plan followed the lock 59 blocks above the last final one, and `audit` found the ledger sound. That was 0.2 MB. The 32 MiB of `LargestBacklogTest` are decided blocks, and no test has as much under a lock |
 
 Seed 284 was the checker's fault. A lost member had executed a block of view 3 for which no certificate had left anyone, and the plan rightly followed a survivor's
-lock of view 2. The checker still held the lost member's result against the others. It now holds them to the restart's own blocks.
+lock of view 2. The checker still held the lost member's result against the others. It now holds them to the restart's own blocks, and seeds 280 to 399 pass.
 
 ## After a fork
 
@@ -51,6 +52,8 @@ The `worst-day` drill with four founders failed three times, each for another re
    and a refusal names every bank on the other branch.
 3. One node had executed one branch and then stored the other's blocks, as a diverged node does. Its report looked right, and it could replay nothing. The refusal and the manual
    now say to abandon that data. It would be better if `report` noticed by itself.
+
+With those changes its fork, halt and restart passed, in one run.
 
 ## What is not covered
 
