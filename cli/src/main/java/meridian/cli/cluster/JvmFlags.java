@@ -49,6 +49,11 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
             "-XX:C1MaxInlineSize=10",
             "-XX:C1InlineStackLimit=2");
 
+    /// The optimising compiler keeps branches that have never been taken. Otherwise a process's first view change
+    /// or swap throws its hot methods away, just when banks are waiting. It costs about a tenth more CPU.
+    private static final List<String> COMPILE_RARE_BRANCHES =
+            List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -147,6 +152,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
         flags.addAll(
                 List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
+        if (kind != ProcessKind.WATCHER) flags.addAll(COMPILE_RARE_BRANCHES);
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);
         return flags;
     }
