@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import meridian.client.GatewayState;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.replica.audit.AuditReport;
 import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
@@ -94,6 +96,7 @@ public final class ForkRun {
 
         Duration began = consortium.now();
         awaitProofs(began.plus(PROVED_WITHIN));
+        awaitGatewaysHalt(began.plus(PROVED_WITHIN));
         return new Counts(Map.of(
                 Measure.SLOWEST_FORK_PROOFS_MS,
                 consortium.now().minus(began).toMillis(),
@@ -137,6 +140,15 @@ public final class ForkRun {
             for (String accused : accusedBy(node))
                 Promise.NO_HONEST_OFFENCE.require(
                         !consortium.checker().trusts(accused), () -> node + " accuses " + accused);
+        }
+    }
+
+    private void awaitGatewaysHalt(Duration due) {
+        for (SimBank bank : consortium.banks()) {
+            while (bank.gateway().core().status().state() != GatewayState.HALTED) {
+                Promise.CHEATS_ARE_PROVED.require(consortium.now().compareTo(due) < 0, () -> bank + " has not halted");
+                consortium.runFor(GLANCE);
+            }
         }
     }
 
