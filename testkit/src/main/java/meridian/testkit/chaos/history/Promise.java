@@ -12,7 +12,7 @@ public enum Promise {
     READS_TRUE("Reads and receipts tell the truth"),
     REFUSED_STAYS_OUT("No refused write is applied"),
     NEW_ONCE("At most one answer says that it is no replay"),
-    CERTIFICATE_NAMED("An outcome names its certificate, which is the COMMIT certificate if that was asked for"),
+    CERTIFICATE_NAMED("An outcome names its certificate, of the kind that was asked for"),
     STATUS_TRUE("A pacs.002 describes the transaction that was sent"),
     REFUSES_WITHOUT_QUORUM("Without a quorum, writes are refused"),
     SERVICE_RESUMES("Service is back within 10 s of a quorum's return"),

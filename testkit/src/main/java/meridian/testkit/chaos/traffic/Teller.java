@@ -196,7 +196,8 @@ record Teller(
                 outcome.path("height").asLong(0),
                 outcome.path("index").asInt(0),
                 outcome.path("replayed").asBoolean(false),
-                basisOf(text(outcome, "certificate")));
+                // A receipt holds its certificate in full.
+                outcome.path("certificate").isObject() ? Basis.COMMIT : basisOf(text(outcome, "certificate")));
     }
 
     static Basis basisOf(String certificate) {
