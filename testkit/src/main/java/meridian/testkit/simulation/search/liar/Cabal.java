@@ -20,7 +20,6 @@ import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Signed;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimBank;
@@ -94,9 +93,9 @@ public final class Cabal {
     }
 
     private void overhear(Composer liar, String machine, Message message) {
-        if (!(message instanceof ClientMessage.Executed) || tastes.containsKey(machine)) return;
-        for (Signed<?> signed : message.statements()) {
-            if (signed.statement() instanceof Outcome outcome) liar.outcomes.overheard(outcome);
+        if (!(message instanceof ClientMessage.Executed(var pushes)) || tastes.containsKey(machine)) return;
+        for (ClientMessage.Executed.Push push : pushes) {
+            if (push.signed().statement() instanceof Outcome outcome) liar.outcomes.overheard(outcome, push.batches());
         }
     }
 
