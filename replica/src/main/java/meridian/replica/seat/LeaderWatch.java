@@ -93,7 +93,7 @@ final class LeaderWatch {
         doubts = new Doubts(node.timing(), seat.committee().faults());
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
-        if (isInOutage()) node.turns().forgive();
+        if (node.timeouts().failedViews() > seat.committee().faults()) node.turns().forgive();
         startClock();
         LOG.log(
                 Level.INFO,
@@ -295,8 +295,6 @@ final class LeaderWatch {
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
         if (tree.isAside()) return Doubt.NONE;
-        // This pause keeps the views from spinning.
-        if (isInOutage() && nowNanos - viewNanos < node.timing().nanos(Span.BASE_TIMEOUT)) return Doubt.NONE;
         if (node.cheats().contains(seat.committee().member(leader).votingKey())) return Doubt.CHEATING;
         if (heartbeats.isGone(leader) || silenceDeadline().stream().anyMatch(deadline -> nowNanos - deadline >= 0))
             return Doubt.SILENT;
@@ -312,11 +310,6 @@ final class LeaderWatch {
 
     private @Nullable Fault standingFault(long nowNanos) {
         return fault != null && nowNanos - fault.foundNanos() < node.timing().nanos(Span.TURN) ? fault : null;
-    }
-
-    /// Whether more leaders in a row have failed than can be faulty.
-    private boolean isInOutage() {
-        return node.timeouts().failedViews() > seat.committee().faults();
     }
 
     private boolean isLeader() {
