@@ -17,6 +17,6 @@ public enum Doubt {
     OUT_OF_TURN,
     /// A proof shows that the leader cheated.
     CHEATING,
-    /// The view is old, and some member is left out of it. That is nobody's fault.
+    /// Some member is left out of the view, which is old or needs its vote. That is nobody's fault.
     EXPIRED
 }

@@ -1,5 +1,7 @@
 package meridian.replica.liveness;
 
+import meridian.protocol.chain.Limits;
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.proof.BatchResult;
@@ -19,9 +21,18 @@ public record Waste(long actBytes, long batchBytes) {
         return actBytes + (banksJustChanged ? 0 : batchBytes);
     }
 
-    /// The most that this act can come to.
-    public static long atRisk(Bytes act) {
-        return (long) act.size() + LEAST_ACT_BYTES;
+    /// The waiting acts that a leader may order next. Any may be refused when its turn comes, so with those that are
+    /// in flight they risk no more than it can spare.
+    public static List<Bytes> affordable(List<Bytes> waiting, List<Bytes> inFlight, long spareBytes) {
+        long left = spareBytes - inFlight.stream().mapToLong(act -> act.size() + LEAST_ACT_BYTES).sum();
+        var acts = new ArrayList<Bytes>();
+        for (Bytes act : waiting) {
+            if (inFlight.contains(act)) continue;
+            left -= act.size() + LEAST_ACT_BYTES;
+            if (left < 0 || acts.size() == Limits.BLOCK_ACTS) break;
+            acts.add(act);
+        }
+        return acts;
     }
 
     public static Waste of(Block block, List<BatchResult> results, int enactedActs) {

@@ -1,5 +1,6 @@
 package meridian.replica.seat;
 
+import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.protocol.chain.BlockHeader;
@@ -134,6 +135,24 @@ final class Heartbeats {
         return !canLead() || latest().values().stream().anyMatch(heartbeat -> heartbeat.windowBytes() == 0);
     }
 
+    /// Whether this node could vote again in another view, but not in this one.
+    boolean needsAnotherView() {
+        return hasLostTheChain() && !tree.isFarBehind() ;
+    }
+
+    /// Whether one member needs another view while another is gone, so that no certificate takes three trips.
+    boolean isAVoteMissed() {
+        return latest().values().stream()
+                        .anyMatch(heartbeat -> heartbeat.view() == consensus.view() && heartbeat.doubt() == Doubt.EXPIRED)
+                && IntStream.range(0, seat.committee().size())
+                        .anyMatch(member -> member != seat.index() && member != consensus.leader() && isGone(member));
+    }
+
+    private boolean hasLostTheChain() {
+        ChainEnd backed = guard.chain();
+        return backed != null && backed.height() < tree.root().height();
+    }
+
     private boolean couldLead(int member) {
         Heartbeat last = node.health().heartbeat(seat.peer(member), seat.now());
         return last != null && last.windowBytes() > 0 && !isGone(member);
@@ -151,10 +170,9 @@ final class Heartbeats {
     /// Not if its key's chain has fallen below what is executed, since it cannot back a block that hands it the
     /// turn.
     boolean canLead() {
-        ChainEnd backed = guard.chain();
         return guard.mayLead()
                 && !tree.isFarBehind()
-                && (backed == null || backed.height() >= tree.root().height());
+                && !hasLostTheChain();
     }
 
     /// One that has sent no heartbeat yet is still loading its state, and not merely cold.

@@ -290,7 +290,7 @@ final class LeaderWatch {
 
     private Doubt findDoubt(long nowNanos) {
         int leader = turn.leader();
-        if (nowNanos - viewNanos > node.timing().nanos(Span.VIEW) && heartbeats.isAnyLeftOut()) return Doubt.EXPIRED;
+        if (hasExpired(nowNanos - viewNanos)) return Doubt.EXPIRED;
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
@@ -306,6 +306,13 @@ final class LeaderWatch {
         return node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos))
                 ? Doubt.OUT_OF_TURN
                 : Doubt.NONE;
+    }
+
+    /// A member's word that it is left out may be a lie, so only an old view ends on that alone.
+    private boolean hasExpired(long ageNanos) {
+        return heartbeats.needsAnotherView()
+                || (ageNanos > node.timing().nanos(Span.TURN) && heartbeats.isAVoteMissed())
+                || (ageNanos > node.timing().nanos(Span.VIEW) && heartbeats.isAnyLeftOut());
     }
 
     private @Nullable Fault standingFault(long nowNanos) {

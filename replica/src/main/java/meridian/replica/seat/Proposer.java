@@ -119,7 +119,7 @@ final class Proposer {
                 .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
         List<Batch> batches = selector.select(
                 heads, budgetBytes, inFlight::assuredBytes, (batch, taken) -> gate.lets(batch, taken, nowNanos));
-        List<Bytes> acts = actsAfter(path);
+        List<Bytes> acts = Waste.affordable(node.acts().waiting().stream().map(ActPool.Waiting::act).toList(), path.acts(), node.turns().spareBytes(seat.peer(seat.index())));
         boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);
         if (batches.isEmpty() && acts.isEmpty() && !due) {
             isIdle = budgetBytes > 0;
@@ -140,23 +140,6 @@ final class Proposer {
 
         if (!batches.isEmpty()) keepBeating(nowNanos);
         if (next != seat.index()) turnView = 0;
-    }
-
-    /// Any act may be refused when its turn comes, so it risks no more than voters would tolerate.
-    private List<Bytes> actsAfter(Path path) {
-        var acts = new ArrayList<Bytes>();
-        List<ActPool.Waiting> waiting = node.acts().waiting();
-        if (waiting.isEmpty()) return acts;
-        List<Bytes> carried = path.acts();
-        long spareBytes = node.turns().spareBytes(seat.peer(seat.index()))
-                - carried.stream().mapToLong(Waste::atRisk).sum();
-        for (ActPool.Waiting next : waiting) {
-            if (carried.contains(next.act())) continue;
-            spareBytes -= Waste.atRisk(next.act());
-            if (spareBytes < 0 || acts.size() == Limits.BLOCK_ACTS) break;
-            acts.add(next.act());
-        }
-        return acts;
     }
 
     /// The next epoch's first block, with all that has waited since the block that ends this one, if anything has.

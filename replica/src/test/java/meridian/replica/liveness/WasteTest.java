@@ -2,6 +2,9 @@ package meridian.replica.liveness;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import meridian.protocol.chain.Limits;
+import meridian.protocol.wire.Bytes;
+import java.util.stream.IntStream;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -21,6 +24,16 @@ class WasteTest {
 
         assertEquals(0, waste.bytes(true));
         assertEquals(block.sizeBytes(), waste.bytes(false));
+    }
+
+    @Test
+    void aLeaderRisksNoMoreOnActsThanItCanSpare() {
+        List<Bytes> acts = IntStream.range(0, 12)
+                .mapToObj(i -> new Bytes(new byte[9000 + i]))
+                .toList();
+
+        assertEquals(acts.subList(2, 5), Waste.affordable(acts, acts.subList(0, 2), 55_000));
+        assertEquals(acts.subList(0, Limits.BLOCK_ACTS), Waste.affordable(acts, List.of(), 1 << 20));
     }
 
     private static BatchResult result(Verdict verdict) {

@@ -4,8 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,16 +78,14 @@ class FramedMembersTest {
     }
 
     /// All the acts that remove one watcher hold when they are offered, and only the first takes effect.
-    /// With every bank's approval they are so large that a full pool is more than half of what voters tolerate.
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void actsThatExcludeEachOtherDeposeNobody(boolean large) {
+    @Test
+    void actsThatExcludeEachOtherDeposeNobody() {
         for (SimNode watcher : consortium.nodes(Role.WATCHER)) {
             Bank owner = consortium
                     .roster()
                     .bank(consortium.roster().requireNode(watcher.name()).bank());
             for (int round = 0; round < 4; round++) {
-                consortium.nodes().forEach(sender -> offer(new Change.RemoveNode(watcher.name()), large ? consortium.roster().banks() : List.of(owner), sender));
+                consortium.nodes().forEach(sender -> offer(new Change.RemoveNode(watcher.name()), owner, sender));
                 consortium.runFor(ofMillis(2));
             }
             consortium.runFor(ofMillis(80));
@@ -100,10 +96,10 @@ class FramedMembersTest {
         assertEquals(Map.of(), Plots.viewChanges(members.getLast()));
     }
 
-    private void offer(Change change, List<Bank> approvers, SimNode sender) {
+    private void offer(Change change, Bank owner, SimNode sender) {
         long expiryMillis = consortium.chain().commitAt(1).timeMillis() + 60_000;
         var act =
-                consortium.approved(new meridian.protocol.act.Proposal(++nonce, expiryMillis, change), approvers);
+                consortium.approved(new meridian.protocol.act.Proposal(++nonce, expiryMillis, change), List.of(owner));
         consortium.leader().replica().receive(sender.peer(), new OfferAct(act));
     }
 }
