@@ -1,9 +1,9 @@
 package meridian.replica.liveness;
 
-import meridian.protocol.chain.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.wire.Bytes;
 
@@ -24,7 +24,10 @@ public record Waste(long actBytes, long batchBytes) {
     /// The waiting acts that a leader may order next. Any may be refused when its turn comes, so with those that are
     /// in flight they risk no more than it can spare.
     public static List<Bytes> affordable(List<Bytes> waiting, List<Bytes> inFlight, long spareBytes) {
-        long left = spareBytes - inFlight.stream().mapToLong(act -> act.size() + LEAST_ACT_BYTES).sum();
+        long left = spareBytes
+                - inFlight.stream()
+                        .mapToLong(act -> act.size() + LEAST_ACT_BYTES)
+                        .sum();
         var acts = new ArrayList<Bytes>();
         for (Bytes act : waiting) {
             if (inFlight.contains(act)) continue;

@@ -1,8 +1,8 @@
 package meridian.replica.seat;
 
-import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.message.ConsensusMessage;
@@ -137,13 +137,14 @@ final class Heartbeats {
 
     /// Whether this node could vote again in another view, but not in this one.
     boolean needsAnotherView() {
-        return hasLostTheChain() && !tree.isFarBehind() ;
+        return hasLostTheChain() && !tree.isFarBehind();
     }
 
     /// Whether one member needs another view while another is gone, so that no certificate takes three trips.
     boolean isAVoteMissed() {
         return latest().values().stream()
-                        .anyMatch(heartbeat -> heartbeat.view() == consensus.view() && heartbeat.doubt() == Doubt.EXPIRED)
+                        .anyMatch(
+                                heartbeat -> heartbeat.view() == consensus.view() && heartbeat.doubt() == Doubt.EXPIRED)
                 && IntStream.range(0, seat.committee().size())
                         .anyMatch(member -> member != seat.index() && member != consensus.leader() && isGone(member));
     }
@@ -170,9 +171,7 @@ final class Heartbeats {
     /// Not if its key's chain has fallen below what is executed, since it cannot back a block that hands it the
     /// turn.
     boolean canLead() {
-        return guard.mayLead()
-                && !tree.isFarBehind()
-                && !hasLostTheChain();
+        return guard.mayLead() && !tree.isFarBehind() && !hasLostTheChain();
     }
 
     /// One that has sent no heartbeat yet is still loading its state, and not merely cold.

@@ -93,7 +93,8 @@ final class LeaderWatch {
         doubts = new Doubts(node.timing(), seat.committee().faults());
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
-        if (node.timeouts().failedViews() > seat.committee().faults()) node.turns().forgive();
+        if (node.timeouts().failedViews() > seat.committee().faults())
+            node.turns().forgive();
         startClock();
         LOG.log(
                 Level.INFO,

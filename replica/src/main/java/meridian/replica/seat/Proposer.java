@@ -1,12 +1,10 @@
 package meridian.replica.seat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
-import meridian.protocol.chain.Limits;
 import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
@@ -119,7 +117,10 @@ final class Proposer {
                 .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
         List<Batch> batches = selector.select(
                 heads, budgetBytes, inFlight::assuredBytes, (batch, taken) -> gate.lets(batch, taken, nowNanos));
-        List<Bytes> acts = Waste.affordable(node.acts().waiting().stream().map(ActPool.Waiting::act).toList(), path.acts(), node.turns().spareBytes(seat.peer(seat.index())));
+        List<Bytes> acts = Waste.affordable(
+                node.acts().waiting().stream().map(ActPool.Waiting::act).toList(),
+                path.acts(),
+                node.turns().spareBytes(seat.peer(seat.index())));
         boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);
         if (batches.isEmpty() && acts.isEmpty() && !due) {
             isIdle = budgetBytes > 0;

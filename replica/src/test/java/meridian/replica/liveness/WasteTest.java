@@ -2,15 +2,15 @@ package meridian.replica.liveness;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import meridian.protocol.chain.Limits;
-import meridian.protocol.wire.Bytes;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.BatchResult.Verdict;
+import meridian.protocol.wire.Bytes;
 import meridian.replica.pool.Batches;
 import org.junit.jupiter.api.Test;
 
