@@ -13,10 +13,10 @@ import meridian.transport.io.IoThreads;
 
 /// A loop on a [SocketThread], or on a thread of its own while that is crowded.
 ///
-/// The sockets get their turn when the mailbox is empty, and before any timer. So after a pause, a timeout does not
-/// overtake the message that makes it needless, and work that goes on and on should continue from a timer.
+/// The sockets are read after each short turn, and before any timer. So a peer's backlog keeps no other peer's message
+/// out of a fair mailbox, and after a pause a timeout does not overtake the message that makes it needless.
 public final class SocketLoop implements RunningLoop {
-    /// After this long, other loops and waiting frames get the thread.
+    /// After this long, the sockets and the other loops get the thread.
     private static final long TURN_NANOS = 500_000;
 
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -47,8 +47,12 @@ public final class SocketLoop implements RunningLoop {
 
     @Override
     public void after(long delayNanos, Runnable task) {
+        schedule(delayNanos, () -> post(task));
+    }
+
+    private void schedule(long delayNanos, Runnable task) {
         try {
-            var _ = thread.schedule(() -> post(task), delayNanos, TimeUnit.NANOSECONDS);
+            var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException _) {
             // The loop is closed, and drops its timers.
         }
@@ -97,9 +101,14 @@ public final class SocketLoop implements RunningLoop {
             inTurn.unlock();
         }
         busyNanos.addAndGet(spentNanos);
+        if (ended) return;
+        if (!mailbox.isEmpty()) {
+            schedule(0, turn); // Unlike a task, a timer waits until the sockets have been read.
+            return;
+        }
         // A post either sees this and plans a turn, or came before it and is seen here.
         turnPlanned.set(false);
-        if (!ended && !mailbox.isEmpty()) planTurn();
+        if (!mailbox.isEmpty()) planTurn();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.message.Lane;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.transport.io.IoThreads;
@@ -49,6 +51,9 @@ final class Connection extends ByteToMessageDecoder {
 
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
     private static final int GATEWAY_MESSAGE_BYTES = 4 * Limits.BATCH_BYTES;
+
+    /// Each is of up to 64 KiB. Votes are read on the thread that counts them, which a flood must not keep for long.
+    private static final int VOTE_READS_PER_TURN = 3;
 
     /// Charged on top of a message's size, so that small messages are bounded by count.
     private static final int MESSAGE_COST_BYTES = 1024;
@@ -94,6 +99,10 @@ final class Connection extends ByteToMessageDecoder {
     private void start() {
         startTicking();
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 512 << 10));
+        if (handshake.lane() == Lane.VOTES) {
+            MaxMessagesRecvByteBufAllocator reads = channel.config().getRecvByteBufAllocator();
+            reads.maxMessagesPerRead(VOTE_READS_PER_TURN);
+        }
         channel.pipeline().addLast(tls, this);
         streams.start();
         channel.closeFuture().addListener(_ -> execute(this::ended));

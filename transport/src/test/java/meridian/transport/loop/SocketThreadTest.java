@@ -3,12 +3,21 @@ package meridian.transport.loop;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import meridian.transport.io.IoThreads;
 import meridian.transport.loop.Lodging.Lodger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -32,6 +41,41 @@ class SocketThreadTest {
         }
         loop.after(0, () -> done.complete(seen));
         assertEquals(IntStream.range(0, 20_000).boxed().toList(), done.get(30, TimeUnit.SECONDS));
+    }
+
+    @Test
+    void aSocketIsReadWhileALoopHasABacklog() throws Exception {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var tasksDone = new AtomicInteger();
+            var doneWhenRead = new CompletableFuture<Integer>();
+            var reader = new SimpleChannelInboundHandler<ByteBuf>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                    doneWhenRead.complete(tasksDone.get());
+                }
+            };
+            IoThreads.dialler(thread.eventLoop(), channel -> channel.pipeline().addLast(reader))
+                    .connect(server.getLocalSocketAddress())
+                    .sync();
+            try (var peer = server.accept()) {
+                var queued = new CompletableFuture<Void>();
+                var begun = new CompletableFuture<Void>();
+                loop.post(() -> {
+                    begun.complete(null);
+                    queued.join();
+                });
+                begun.get(30, TimeUnit.SECONDS);
+                for (int i = 0; i < 50; i++) {
+                    loop.post(() -> {
+                        LockSupport.parkNanos(1_000_000);
+                        tasksDone.incrementAndGet();
+                    });
+                }
+                peer.getOutputStream().write(1);
+                queued.complete(null);
+                assertTrue(doneWhenRead.get(30, TimeUnit.SECONDS) < 50);
+            }
+        }
     }
 
     @Test
