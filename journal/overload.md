@@ -230,6 +230,29 @@ fetch took 8 to 11 s and its load 2.5 to 4 s. All three runs failed, current aft
 | Pace a snapshot by the schedule's period, not by the time since the last | Writing that missed one tick was slowed so as to miss the next. Members wrote one every 5 to 15 s, and then every 6 to 8 s on a lighter run, but still every 6 to 14 s on heavier ones |
 | Put off own snapshots for 48 units, not 12; tick ordering every 50 ms; check no certificates for it | Ordering fell from 3 points to 2. Not timed apart |
 | Pause reading only after a small read | Gateways had begun to share a connection, which the pause capped at about 10 MB/s, by arithmetic |
+| Price a transfer at 2.8 million, not 1.6 | Two fetches took 14 s each, and those members ended later than their twins, which only replayed. A price of 1.1 million had been tried first, on a wrong estimate |
+| A woken gateway waits up to 3 s more for its look | Six runs in a row had been served only after 6 to 30 s, three of them with 5 to 8 million resends. Counters on a busy machine showed every `pending` to be a refusal whose look had not come in 1 s |
+
+Ten runs of `ccc46f64`, in rounds of three side by side. **Five passed.** No answer was wrong, and no starved member fetched a state in the last 45 s of
+the overload or after it.
+
+| Round | Certified/s | Served after, s | All current after, s | Passed |
+|---|---|---|---|---|
+| 1, with 633 s of waiting for the host's CPUs | 151,420; 152,930; 161,814 | 30; 30; 30 | 22.7; 12.3; 28.4 | None |
+| 2 | 270,577; 271,881; 274,134 | 1; 2; 1 | 5.3; 6.9; 4.7 | All |
+| 3 | 268,658; 281,634; 263,211 | 2; 2; 1 | 21.3; 20.0; 24.4 | The second |
+| 4, alone | 295,642 | 1 | 10.2 | Yes |
+
+Two causes remain, and neither was traced.
+
+- **A backlog of pending writes.** Round 1 ended with 3 to 4 million transfers open. Writes that were left `pending` are the suspect, as before:
+  they cannot be shed, so the overload outlives its cause. A look that is over 4 s late, or a quorum that seems lost, still gives them.
+- **A member that has caught up is seen behind once more.** In round 3 the logs show both starved members current after 5 to 15 s, and never 2 s
+  behind again. So one had no new height for 0.5 s, or did not answer the drill in 1 s. Its attempts to vote again are the suspect: while it tries,
+  it pulls blocks only after 100 ms without progress. Left to try: go on following certified blocks until its own ordering has decided one.
+
+With early certificates, 150 more overload seeds from 1100000 all passed. Without the cures of the stuck overload, seed 37 fails, and 23 other
+seeds with 30 banks do not.
 
 ## A bound on the log
 
