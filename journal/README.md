@@ -43,6 +43,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [money-holds-and-bounds](money-holds-and-bounds.md): Version 2 of the rules: money, holds and the size of the state.
 - [storage](storage.md): The logs on disk.
 - [retention](retention.md): Dropping old blocks.
+- [sealing](sealing.md): Packing old blocks, and keeping them in an object store.
 - [state-transfer](state-transfer.md): Catching up.
 
 ## Gateways and banks

@@ -87,8 +87,10 @@ part of the data folder, where the audited party could plant one of its own snap
 
 [The manual](../docs/performance.md#a-long-history) has the table. What it leaves open:
 
-- **A refill from peers** is serial: the source unpacks a page, then the asker checks it, then asks for the next. Of 220 s the source's loop worked 63 and the
+- **A refill from peers** is serial: the source unpacks a page, then the asker checks it, then asks for the next. Of 217 s the source's loop worked 63 and the
   sealing 84. Two pages under way, or two sources, should about double it. We left it, since the node's own store now covers a lost disk.
 - **A full audit** is no faster than it was, and unpacking adds about a fifth to its CPU. We did not compare the two builds in turn.
 - **A start** reads the head of one file for each page, which is 0.5 s for a year on that crowded machine. One file of summaries would end that.
-- **The p99 beside sealing** could not be resolved here. P99
+- **The p99 beside sealing** could not be resolved here. Seven members at 60,000/s on twelve crowded cores sealed and uploaded, and then lost their store.
+  The median of each second's worst p99 was 155 ms before the first seal, 194 while sealing and uploading, and 135 while sealing with the store
+  down. The machine's other load fell from 89 to 51 meanwhile, so this shows only that nothing was wrong or unfinished.

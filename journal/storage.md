@@ -44,7 +44,7 @@ reading the week. Each stretch therefore notes which banks it concerns, in two b
 Over 8.3 million transfers in 211,000 batches and 13,900 blocks, the log took 63.6 bytes a transfer: 42.7 for the
 batches, and the rest for results, certificates and headers. A run at 20,000/s, with smaller blocks, took 81. An empty
 block takes 1,157 bytes. Much of the overhead is hashes that follow from the previous block. Dropping them would make
-each record depend on the one before, and today any record can be served, checked or lost by itself. We did not try it.
+each record depend on the one before, and today any record can be served, checked or lost by itself. [Sealing](sealing.md) now does that for old blocks.
 
 ## What went wrong
 
