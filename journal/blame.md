@@ -29,7 +29,7 @@ What remains: a liar that sends its successor blocks late makes it ask to be pas
 
 ## The pause between views is gone
 
-It had been put back because one scenario then waited 1.59 s where 1.5 is allowed. Over 16 seeds of that scenario, the longest wait has a mean of 1,194 ms with the pause and 1,188 without.
+It had been put back because one scenario then waited 1.59 s where 1.5 is allowed. Over 16 seeds of that scenario, the longest wait has a mean of 1,182 ms with the pause and 1,188 without.
 It is over 1.5 s in three and in two of them. So the pause did nothing, and `LivenessTest.tidyingUpAfterAStormOfViews...` holds for its own seed but not for all. Why a wait can reach 2.1 s
 there, with syncs of up to 100 ms, is not traced.
 
@@ -46,7 +46,7 @@ The aim was fewer than 946, and it is missed. By a rough count, no set of remova
 
 | Rule | Lines | Why it stays |
 |---|---|---|
-| Padding | 110 | Without it a leader puts 512 KiB of junk into every block of its turn, and the bound on the log's growth in the plot `liars` falls. Valid batches are now rationed by the day, so they are no longer as cheap a way |
+| Padding | 110 | Without it a leader puts 512 KiB of junk into every block of its turn, and the bound on the log's growth in the plot `liars` falls. A liar's own bank can do as much with valid batches, but that bank can be suspended |
 | The quick silence | 100 | 60 ms of the longest wait |
 | Slowness and giving way | 75 | A member could hold every sixth turn at 1.8 times the calm wait |
 | Blame | 45 | A censor would cost a view change in every round |

@@ -61,7 +61,7 @@ signs NULLIFY. A base above the anchor needs lost or withheld votes.
 **The claim to lead should ride on the NULLIFY's sync.** The third row removes that wait altogether, and so bounds the gain at about a millisecond. The claim now bears
 on safety, so we did not change its rule for that.
 
-**The fault plot would catch the proposer's rules.** `lead-once-a-view`, `voters-check-the-start` and `no-finalize-after-nullify` took thousands of seeds or timed out.
+**The fault plot would catch the proposer's rules.** `voters-check-the-start` and `no-finalize-after-nullify` timed out there, and `lead-once-a-view` took hundreds of seeds.
 The plot `openings` plays only view changes, at about 0.8 CPU-seconds a seed, and catches each within 50. `turn-on-own-blocks` needs a leader that does not vote
 for its own last block, so the plot sets its clock back at that instant. The rules that only make progress have scenarios instead, in `scripts/heuristic-mutants`,
 since a later view hides their absence.
@@ -69,7 +69,7 @@ since a later view hides their absence.
 ## Found on the way
 
 - **Final headers were dropped.** A header that a member had not backed went two views later, with the batches gathered for it, even if it was final or a base. A fetch that took
-  longer than two views began again for ever. A block now stays for as long as something that is vouched for leads through it.
+  longer than two views began again each time. A block now stays for as long as something that is vouched for leads through it.
 - **An opener could show any number of first blocks,** at different heights, each with 32 headers to fetch. A second one is now a proof against it.
 - **A member sat out the view after a state transfer,** for up to 55 s, because it cannot join its votes to the view's chain. That was free while five votes were enough.
   With another member down it cost every transfer a trip: a p99 of 54 ms against 37 on equal links. Such a member now says so, and the view ends after 1.5 s if another is gone.
