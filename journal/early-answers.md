@@ -17,6 +17,23 @@ and exactly-once rest on the same things as before.
 | What do the commands wait for? | The COMMIT certificate, unless told | Starting one takes longer than both certificates, and scripts parse their output. With `--await` it names the certificate |
 | And the TypeScript client? | `pay` still verifies a receipt. `send` takes the gateway's word | No receipt exists until the COMMITs do |
 
+## On real processes
+
+One run of `bench` each, with `--await commit` and then `--await first`, for 10 to 12 s. Seven members, a standby, the gateways and `bench` shared 12 cores of a
+machine that was overloaded by other work. So these show that it works and which way the median moves, and no more. Every answer was right, and every early stretch kept its place.
+
+| Load | Median ms, COMMIT | Median ms, first | p99 ms, both | Voted, locked, COMMIT |
+|---|---|---|---|---|
+| HTTP, 100/s | 13.6 | 7.5 | 67 and 21 | 98%, 2%, 0 |
+| SDK, 100/s | 8.9 | 4.7 | 19 and 13 | 97%, 3%, 0 |
+| HTTP, 60,000/s | 194 | 154 | 459 and 507 | 80%, 19%, 2% |
+| SDK, 60,000/s | 61 | 34 | 166 and 172 | 80%, 20%, 0.4% |
+
+An earlier pair over HTTP at 60,000/s, with the early run first and on cold JVMs, went the other way: 1,751 ms against 450.
+
+A fault run of 120 s had 119,000 voted and 46,000 locked answers, and broke no promise about answers or reads. It missed the 10 s after a blackout, by up to 1.7 s:
+on those cores members took 7 to 8 s to replay their logs.
+
 ## Reads got slower, and then quicker
 
 A read may not hold below an early answer, and its proof needs the COMMIT certificate. So it waits for as many trips as the write saved.
