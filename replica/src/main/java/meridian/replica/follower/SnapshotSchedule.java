@@ -18,6 +18,8 @@ final class SnapshotSchedule {
     /// So has every node for this long after a gap of this length. The first block after an outage would pass a tick
     /// just when cold members and the banks' backlog want the CPU and the disk.
     private static final long OUTAGE_MILLIS = 4000;
+    /// All members wait together then, so this bounds the replay that a second outage would cost the banks.
+    private static final long UNITS_AFTER_OUTAGE = 12;
 
     private final long unit;
     private final long tickMillis;
@@ -43,8 +45,8 @@ final class SnapshotSchedule {
         boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
         if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
         timeMillis = ledgerMillis;
-        boolean isBusy = catchingUp || ledgerMillis < settledMillis;
-        if (!ticked || (isBusy && work - frozenWork < UNITS_WHILE_CATCHING_UP * unit)) return false;
+        long putOff = catchingUp ? UNITS_WHILE_CATCHING_UP : ledgerMillis < settledMillis ? UNITS_AFTER_OUTAGE : 0;
+        if (!ticked || work - frozenWork < putOff * unit) return false;
         return (work / unit + place) / spacing(role) > (frozenWork / unit + place) / spacing(role);
     }
 

@@ -134,7 +134,7 @@ final class Habit {
         BlockHeader block = with.likes("for older ones", 0.3) ? Notebook.recent(among, with.dice()) : among.getLast();
         return Stream.of(Vote.Kind.values())
                 .filter(kind -> with.likes(kind.name(), kind == Vote.Kind.PROPOSE ? 0.1 : 0.8))
-                .flatMap(kind -> Stream.ofNullable(liar.sign(block.vote(kind))))
+                .<Signed<Vote>>flatMap(kind -> Stream.ofNullable(liar.sign(block.vote(kind))))
                 .<Message>map(this::voted)
                 .toList();
     }
