@@ -63,6 +63,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 ## Speed and operation
 
 - [baseline](baseline.md): The build that later ones are measured against.
+- [cpu](cpu.md): Fewer packets, wake-ups and blocks.
 - [latency](latency.md): Where the milliseconds beyond the network went.
 - [capacity](capacity.md): What limits capacity.
 - [overload](overload.md): Recovering from an overload.
