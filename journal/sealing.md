@@ -58,7 +58,7 @@ A hash for each lane would end that, at 1 KB a frame. Feeds get no such gain, si
 |---|---|
 | Seal straight into the store? | No: into the data folder first. That is the default anyway, an outage then costs the sealed size, and a node that gets a store later moves what it has by the same path |
 | Blocking calls or callbacks? | Blocking, on loops of their own. Sealing, custody and reading old blocks each have one, so none waits for another's timeout. The log takes a lock for one record at a time |
-| Which library? | Amazon's, without its Netty client. MinIO's would bring OkHttp, Kotlin and a second Jackson. It is 36 jars and 11.5 MB, and none of it runs until a store is first called |
+| Which library? | Amazon's, without its Netty client. MinIO's would bring OkHttp, Kotlin and a second Jackson. It is 36 jars and 11.5 MB, and none of it runs until a store is first called. Having them on the class path cost a command 20 ms of CPU |
 | What is a bad read worth? | It marks the segment, and deletes nothing. Had five stores lied about one segment for a moment, forgetting it would have lost it |
 | An entry in memory for each segment? | A year is 480,000 of them, or about 100 MB. They lie in pages on disk, and only a summary of each stays in memory |
 | How does a wiped archive trust its store? | Checking a year against certificates takes weeks. It signs its pages instead, and the scan does the reading later |
@@ -91,6 +91,9 @@ part of the data folder, where the audited party could plant one of its own snap
   sealing 84. Two pages under way, or two sources, should about double it. We left it, since the node's own store now covers a lost disk.
 - **A full audit** is no faster than it was, and unpacking adds about a fifth to its CPU. We did not compare the two builds in turn.
 - **A start** reads the head of one file for each page, which is 0.5 s for a year on that crowded machine. One file of summaries would end that.
-- **The p99 beside sealing** could not be resolved here. Seven members at 60,000/s on twelve crowded cores sealed and uploaded, and then lost their store.
+- **The p99 beside sealing** missed our 10% here. Seven members at 60,000/s on twelve crowded cores sealed and uploaded, and then lost their store.
   The median of each second's worst p99 was 155 ms before the first seal, 194 while sealing and uploading, and 135 while sealing with the store
-  down. The machine's other load fell from 89 to 51 meanwhile, so this shows only that nothing was wrong or unfinished.
+  down. The machine's other load fell from 89 to 51 meanwhile, so that run shows only that nothing was wrong or unfinished. With four members there were quiet
+  seconds throughout: 28 ms in 58 of them against 46 in 60 busy ones, and with the store down 35 in 17 against 49 in 35. All four sealed at once, on one disk and with
+  about three quarters of the cores in use. We do not know whether the CPU, the garbage or the syncs cost it. Next we would seal evenly instead of in
+  bursts of a quarter of a core, and have each member begin at its own time, as snapshots do.
