@@ -116,7 +116,8 @@ member's cores, all gateways' cores with the load, the median and the worst bank
 | 100/s | 0.69, 0.55; 8.1, 18.4 | 0.65, 0.59; 5.8, 14.6 |
 | 20,000/s for a second, after each 3 s of silence | 0.54, 1.12; 13.2, 21.6 | 0.45, 0.97; 10.5, 22.9 |
 
-The gateways gave most of their gain back between the two builds, and we have not parted the flags' share from the third grade's.
+The gateways gave most of their gain back between the two builds. The likely cause is the third statement of each block, and not the
+flags: in two pairs of small clusters that ran side by side at 12,000/s, those cost a member 1% and a gateway 0 to 10%.
 Five processes cost 1.2 cores more than one, because each checks up to 21 signatures a block. A loop that has moved away spins while
 another thread checks for it. With a dominant bank there was one wait of 107 ms, whose cause is not known. With no distance and cores to
 spare the p99 is 2 to 3 ms worse, probably because six banks queue for one thread.
