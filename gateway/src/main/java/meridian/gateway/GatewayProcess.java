@@ -17,6 +17,7 @@ import meridian.client.core.Gateway;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
 import meridian.client.host.HostedGateway;
+import meridian.client.store.BackupSettings;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
 import meridian.gateway.api.Api;
@@ -28,12 +29,14 @@ import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Bank;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
 import meridian.server.http.Token;
 import meridian.server.metrics.Metrics;
+import meridian.server.objects.StoreSettings;
 import meridian.server.process.Resources;
 import meridian.server.process.SettingsFile;
 import meridian.transport.io.IoThreads;
@@ -77,8 +80,10 @@ public final class GatewayProcess implements AutoCloseable {
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
         Map<Grant, Token> tokens = readTokens(settings);
         var saltKeys = new HashMap<HostedBank, SaltKeys>();
+        var backups = new BackupSettings(resources.add(backupStoreOf(settings, data)), settings.backupInterval());
         for (HostedBank bank : settings.banks()) {
-            configs.put(bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick())));
+            configs.put(
+                    bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick()), backups));
             saltKeys.put(bank, SaltFile.open(bank.bank(), bank.paymentKey()));
         }
         DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), data, known);
@@ -105,6 +110,11 @@ public final class GatewayProcess implements AutoCloseable {
         LOG.log(
                 Level.INFO,
                 "serving " + tenants.keySet() + " on " + settings.http().listen());
+    }
+
+    private static ObjectStore backupStoreOf(GatewaySettings settings, Path data) {
+        StoreSettings named = settings.backupStore();
+        return named != null ? named.open() : BackupSettings.beside(data).store();
     }
 
     private static Map<Grant, Token> readTokens(GatewaySettings settings) {
@@ -145,7 +155,12 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     private static GatewayConfig configure(
-            Genesis genesis, RosterFile known, HostedBank bank, Path data, ClientSettings tuning) {
+            Genesis genesis,
+            RosterFile known,
+            HostedBank bank,
+            Path data,
+            ClientSettings tuning,
+            BackupSettings backups) {
         Bank listed = known.roster().bankNamed(bank.bank());
         if (listed == null) {
             throw new StartupException(
@@ -160,7 +175,8 @@ public final class GatewayProcess implements AutoCloseable {
                 data.resolve(bank.bank()),
                 tuning.withSpare(bank.spare()),
                 known.roster(),
-                known.handovers());
+                known.handovers(),
+                backups);
     }
 
     public List<String> banks() {

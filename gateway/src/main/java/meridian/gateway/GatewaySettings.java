@@ -4,13 +4,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.client.store.BackupSettings;
 import meridian.gateway.access.Grant;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.server.http.HttpSettings;
+import meridian.server.objects.StoreSettings;
 import meridian.server.process.SettingsFile;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -19,8 +22,16 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param data holds a folder for each bank, named after it
 /// @param banks share the one HTTP server, which tells them apart by their tokens
 /// @param batchTick see [meridian.client.ClientSettings#batchTick]
+/// @param backupStore null for a folder beside `data`
 public record GatewaySettings(
-        String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks, Duration batchTick) {
+        String name,
+        Path genesis,
+        Path data,
+        HttpSettings http,
+        List<HostedBank> banks,
+        Duration batchTick,
+        @Nullable StoreSettings backupStore,
+        Duration backupInterval) {
     public static final String FORMAT = "meridian-gateway/2";
 
     /// It had no `tokens`, and is read as it is.
@@ -28,6 +39,7 @@ public record GatewaySettings(
 
     private static final int MAX_TOKENS = 64;
     private static final int MAX_TICK_MILLIS = 250;
+    private static final int MAX_BACKUP_SECONDS = 600;
 
     /// One bank that the process acts for.
     ///
@@ -91,13 +103,33 @@ public record GatewaySettings(
                 banks.stream().map(HostedBank::bank).distinct().count() == banks.size(), "a bank is listed twice");
     }
 
+    /// With the default backups.
+    public GatewaySettings(
+            String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks, Duration batchTick) {
+        this(name, genesis, data, http, banks, batchTick, null, BackupSettings.DEFAULT_INTERVAL);
+    }
+
+    public GatewaySettings withBanks(List<HostedBank> others) {
+        return new GatewaySettings(name, genesis, data, http, others, batchTick, backupStore, backupInterval);
+    }
+
     /// Every path in the result is absolute.
     public static GatewaySettings read(Path file) {
         return new SettingsFile(file).read(FORMAT, FIRST_FORMAT, GatewaySettings::fromJson);
     }
 
     private static GatewaySettings fromJson(JsonNode json, SettingsFile file) {
-        Json.allowOnly(json, "format", "name", "genesis", "data", "http", "banks", "batch_tick_ms");
+        Json.allowOnly(
+                json,
+                "format",
+                "name",
+                "genesis",
+                "data",
+                "http",
+                "banks",
+                "batch_tick_ms",
+                "backup_store",
+                "backup_interval_s");
         return new GatewaySettings(
                 Json.text(json, "name"),
                 file.path(json, "genesis"),
@@ -105,7 +137,11 @@ public record GatewaySettings(
                 HttpSettings.fromJson(Json.child(json, "http"), file),
                 Json.list(json, "banks", Roster.MAX_BANKS, bank -> HostedBank.fromJson(bank, file)),
                 Duration.ofMillis(
-                        json.has("batch_tick_ms") ? Json.integer(json, "batch_tick_ms", 0, MAX_TICK_MILLIS) : 0));
+                        json.has("batch_tick_ms") ? Json.integer(json, "batch_tick_ms", 0, MAX_TICK_MILLIS) : 0),
+                json.has("backup_store") ? StoreSettings.fromJson(Json.child(json, "backup_store"), file) : null,
+                json.has("backup_interval_s")
+                        ? Duration.ofSeconds(Json.integer(json, "backup_interval_s", 1, MAX_BACKUP_SECONDS))
+                        : BackupSettings.DEFAULT_INTERVAL);
     }
 
     /// Writes the paths as they are, so relative ones must start from the folder that the file will be in.
@@ -118,6 +154,10 @@ public record GatewaySettings(
         json.set("http", http.toJson());
         json.putArray("banks").addAll(banks.stream().map(HostedBank::toJson).toList());
         if (!batchTick.isZero()) json.put("batch_tick_ms", batchTick.toMillis());
+        if (backupStore != null) json.set("backup_store", backupStore.toJson());
+        if (!backupInterval.equals(BackupSettings.DEFAULT_INTERVAL)) {
+            json.put("backup_interval_s", backupInterval.toSeconds());
+        }
         return Json.toBytes(json);
     }
 }

@@ -55,12 +55,14 @@ public final class Gateway implements Receiver {
     private final Loop loop;
     private final Engine engine;
     private final Inbox inbox;
+    private final GatewayListener listener;
 
     /// Makes a gateway that does nothing until [#start].
     ///
     /// @param signer holds one of the bank's payment keys
     public Gateway(Environment environment, Signer signer, GatewayListener listener) {
         this.environment = environment;
+        this.listener = listener;
         loop = environment.loop();
         engine = new Engine(environment, signer, listener);
         inbox = engine.inbox;
@@ -243,6 +245,7 @@ public final class Gateway implements Receiver {
                 deadline -> engine.rosters.await(inForce, deadline).thenCompose(roster -> {
                     if (!inForce.test(roster)) throw new IllegalArgumentException("the key is not in force");
                     engine.tenure.useKey(signer);
+                    listener.paymentKeyChanged(signer);
                     return engine.reads.onceOpen(deadline, () -> completedFuture(engine.status()));
                 }));
     }

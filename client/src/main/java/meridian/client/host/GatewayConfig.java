@@ -3,6 +3,7 @@ package meridian.client.host;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.client.ClientSettings;
+import meridian.client.store.BackupSettings;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.Handover;
@@ -24,7 +25,21 @@ public record GatewayConfig(
         Path data,
         ClientSettings settings,
         Roster roster,
-        List<Handover> handovers) {
+        List<Handover> handovers,
+        BackupSettings backups) {
+    /// For a gateway whose backups go to a folder beside its data.
+    public GatewayConfig(
+            Genesis genesis,
+            int bank,
+            Signer paymentKey,
+            Signer gatewayKey,
+            Path data,
+            ClientSettings settings,
+            Roster roster,
+            List<Handover> handovers) {
+        this(genesis, bank, paymentKey, gatewayKey, data, settings, roster, handovers, BackupSettings.beside(data));
+    }
+
     /// For a gateway that starts from the genesis alone.
     public GatewayConfig(
             Genesis genesis, int bank, Signer paymentKey, Signer gatewayKey, Path data, ClientSettings settings) {

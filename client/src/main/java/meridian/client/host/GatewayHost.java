@@ -19,7 +19,8 @@ public final class GatewayHost implements AutoCloseable {
             SIGNING_THREADS, Thread.ofPlatform().name("signer-", 1).daemon().factory());
     private final List<HostedGateway> gateways = new ArrayList<>();
 
-    /// Starts a gateway. It takes calls at once, and they wait for its opening.
+    /// Starts a gateway. It takes calls at once, and they wait for its opening. If its data folder has no index, this
+    /// first restores the bank's newest backup.
     ///
     /// @throws meridian.transport.process.StartupException if its data folder is in use, unusable or someone else's
     public HostedGateway open(GatewayConfig config) {

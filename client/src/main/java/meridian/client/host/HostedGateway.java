@@ -14,6 +14,8 @@ import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.client.day.BusinessDays;
 import meridian.client.hold.HoldBook;
+import meridian.client.store.AutomaticBackups;
+import meridian.client.store.BackupStatus;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
 import meridian.protocol.committee.Peer;
@@ -33,6 +35,7 @@ public final class HostedGateway implements AutoCloseable {
 
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final AutomaticBackups backups;
     private final RocksStore store;
     private final Path data;
     private final SocketLoop loop;
@@ -48,7 +51,8 @@ public final class HostedGateway implements AutoCloseable {
         var genesis = config.genesis();
         int bank = config.bank();
         data = config.data();
-        store = RocksStore.open(resources, config.data(), genesis.hash(), bank);
+        backups = new AutomaticBackups(config.backups(), data, genesis.domain(scheme), bank, config.paymentKey());
+        store = backups.openStore(resources);
         Groups.Place place = groups.join("gateway-" + bank, this::crashed);
         loop = place.loop();
         Roster roster = newer(store.roster(genesis), config.roster(), genesis.roster());
@@ -71,6 +75,7 @@ public final class HostedGateway implements AutoCloseable {
         holds = new HoldBook(gateway, data);
         gateway.start();
         network.start(gateway);
+        backups.start(store);
     }
 
     public Gateway gateway() {
@@ -100,6 +105,11 @@ public final class HostedGateway implements AutoCloseable {
     /// Completes with the cause if it stops by itself. Opening it again is safe.
     public CompletableFuture<Throwable> failure() {
         return failure.copy();
+    }
+
+    /// How its automatic backups are doing.
+    public BackupStatus backupStatus() {
+        return backups.status();
     }
 
     /// Copies its store, while it runs, into a folder that must not exist: see [meridian.client.store.Backups].
@@ -132,6 +142,7 @@ public final class HostedGateway implements AutoCloseable {
         loop.close();
         gateway.stop();
         holds.close();
+        backups.close();
         store.close();
     }
 
@@ -179,6 +190,11 @@ public final class HostedGateway implements AutoCloseable {
         public void rosterChanged(Roster roster) {
             network.update(roster);
             store.keepRoster(roster);
+        }
+
+        @Override
+        public void paymentKeyChanged(Signer key) {
+            backups.signWith(key);
         }
 
         @Override

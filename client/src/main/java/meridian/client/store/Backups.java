@@ -71,14 +71,19 @@ public final class Backups {
 
     private static void copy(Path source, Path target) throws IOException {
         SecretFiles.createFolder(target);
-        var evidence = new EvidenceFolder(target.resolve(RocksStore.EVIDENCE));
-        for (byte[] proof : new EvidenceFolder(source.resolve(RocksStore.EVIDENCE)).read()) evidence.add(proof);
-        KeptRoster.in(source).copyTo(KeptRoster.in(target));
         Path draft = target.resolve("copying");
         Folders.delete(draft);
         DurableFiles.copy(source.resolve(RocksStore.INDEX), draft);
+        install(source, draft, target);
+    }
+
+    /// Adds a backup's evidence and roster to a folder, and moves a durable copy of its index there.
+    static void install(Path backup, Path index, Path target) throws IOException {
+        var evidence = new EvidenceFolder(target.resolve(RocksStore.EVIDENCE));
+        for (byte[] proof : new EvidenceFolder(backup.resolve(RocksStore.EVIDENCE)).read()) evidence.add(proof);
+        KeptRoster.in(backup).copyTo(KeptRoster.in(target));
         Folders.delete(target.resolve(RocksStore.INDEX));
-        DurableFiles.move(draft, target.resolve(RocksStore.INDEX));
+        DurableFiles.move(index, target.resolve(RocksStore.INDEX));
     }
 
     private static StartupException damaged(Path backup, String why) {

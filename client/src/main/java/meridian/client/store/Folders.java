@@ -19,6 +19,13 @@ final class Folders {
         }
     }
 
+    /// The files in a folder and in all below it.
+    static List<Path> filesUnder(Path folder) throws IOException {
+        try (var files = Files.walk(folder)) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
     static void delete(Path folder) throws IOException {
         for (Path file : list(folder)) {
             if (Files.isDirectory(file, NOFOLLOW_LINKS)) delete(file);

@@ -131,6 +131,7 @@ final class IdTable implements AutoCloseable {
 
     /// Writes a consistent copy into a new folder, by hard links where it can.
     void copyTo(Path folder) throws RocksDBException {
+        if (damage != null) throw damage;
         flush();
         await(lastStored);
         stored.copyTo(folder);

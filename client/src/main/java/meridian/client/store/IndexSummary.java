@@ -22,6 +22,15 @@ public record IndexSummary(Hash ledger, int bank, long salt, long ids, Marker ma
         return new IndexSummary(ledger, bank, salt, idsNow, markerNow);
     }
 
+    boolean isEmpty() {
+        return ids == 0 && marker.equals(Marker.START);
+    }
+
+    /// Whether it knows at least as much of the bank's chain.
+    boolean covers(IndexSummary other) {
+        return marker.head().sequence() >= other.marker.head().sequence();
+    }
+
     static IndexSummary read(Reader in) {
         MalformedException.require(in.u8() == VERSION, "the index has an unknown version");
         return new IndexSummary(Hash.read(in), in.u16(), in.i64(), in.u64(), Marker.read(in));

@@ -75,6 +75,8 @@ public final class RocksResources implements AutoCloseable {
             .setMaxBackgroundJobs(4)
             // Without this, one large sync at the end of a file would stall others on the same disk.
             .setBytesPerSync(1 << 20)
+            // RocksDB's list of files grows with every flush, and each backup copies it whole.
+            .setMaxManifestFileSize(1 << 20)
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.core.EarlyStore;
 import meridian.client.core.GatewayStore;
 import meridian.protocol.crypto.Hash;
@@ -48,7 +49,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @FunctionalInterface
-    private interface Work {
+    interface Work {
         void run() throws RocksDBException, IOException;
     }
 
@@ -95,12 +96,22 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     ///
     /// @throws StartupException if the folder is in use, unusable, or another ledger's or bank's
     public static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank) {
+        return open(resources, folder, ledger, bank, () -> {});
+    }
+
+    /// @param refill may put an index in the folder, and runs only if that has none with anything in it
+    static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank, Work refill) {
         FolderLock lock = FolderLock.acquire(folder);
         try {
-            List<byte[]> evidence = new EvidenceFolder(folder.resolve(EVIDENCE)).read();
             IdTable table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
+            if (table.summary().isEmpty()) {
+                table.close();
+                refill.run();
+                table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
+            }
             try {
                 requireOwner(table.summary(), folder, ledger, bank);
+                List<byte[]> evidence = new EvidenceFolder(folder.resolve(EVIDENCE)).read();
                 return new RocksStore(resources, folder, lock, evidence, table);
             } catch (IOException | StartupException e) {
                 table.close();
@@ -196,9 +207,18 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Copies the store, as of now, into a folder that must not exist. Writing pauses for one flush, and for the
     /// copying if the folder is on another file system.
     public CompletableFuture<Void> backUp(Path target) {
+        return copyTo(target).thenApply(_ -> null);
+    }
+
+    /// Like [#backUp], and says what the copy holds.
+    CompletableFuture<IndexSummary> copyTo(Path target) {
         var done = new CompletableFuture<Void>();
-        later(done, () -> Backups.write(folder, target, table, evidence()));
-        return done;
+        var copied = new AtomicReference<IndexSummary>();
+        later(done, () -> {
+            Backups.write(folder, target, table, evidence());
+            copied.set(table.summary());
+        });
+        return done.thenApply(_ -> copied.get());
     }
 
     /// Like [#backUp], into a folder inside the store that takes the place of the last one. It costs next to no

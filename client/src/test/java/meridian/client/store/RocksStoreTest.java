@@ -1,6 +1,15 @@
 package meridian.client.store;
 
 import static java.util.Objects.requireNonNull;
+import static meridian.client.store.SampleIds.BANK;
+import static meridian.client.store.SampleIds.BATCH;
+import static meridian.client.store.SampleIds.LEDGER;
+import static meridian.client.store.SampleIds.assertKnown;
+import static meridian.client.store.SampleIds.batch;
+import static meridian.client.store.SampleIds.fill;
+import static meridian.client.store.SampleIds.find;
+import static meridian.client.store.SampleIds.marker;
+import static meridian.client.store.SampleIds.transfer;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -10,19 +19,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import meridian.client.core.GatewayStore.Addition;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.client.core.GatewayStore.Entry;
 import meridian.client.core.GatewayStore.Marker;
 import meridian.client.core.IdHash;
-import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Kind;
-import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.operation.Outcome;
 import meridian.transport.process.StartupException;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,10 +36,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 class RocksStoreTest {
-    private static final Hash LEDGER = new Hash(1, 2, 3, 4);
-    private static final int BANK = 3;
-    private static final int BATCH = 1000;
-
     private final RocksResources resources = new RocksResources();
     private final Path folder;
     private final Path data;
@@ -268,37 +269,7 @@ class RocksStoreTest {
         assertTrue(message.startsWith(code), message);
     }
 
-    private static void assertKnown(RocksStore store, long id) {
-        assertEquals(
-                new Entry(Outcome.APPLIED, Kind.TRANSFER, id / BATCH, (int) (id % BATCH), true), find(store, id, 1));
-    }
-
     private RocksStore open(Path at) {
         return RocksStore.open(resources, at, LEDGER, BANK);
-    }
-
-    private static void fill(RocksStore store, int first, int last) {
-        for (int batch = first; batch <= last; batch++) store.add(batch(batch)).join();
-    }
-
-    private static Addition batch(int number) {
-        var operations = new OperationsBuilder(BANK, BATCH);
-        for (int i = 0; i < BATCH; i++) operations.transfer(0, (long) number * BATCH + i, 1, 2, 1);
-        var outcomes = new byte[BATCH];
-        Arrays.fill(outcomes, Outcome.APPLIED.code());
-        return new Addition(marker(number, number), operations.packed(), outcomes, 0, number % 40 < 20);
-    }
-
-    private static byte[] transfer(long id, long amount) {
-        return new OperationsBuilder(BANK).transfer(0, id, 1, 2, amount).packed();
-    }
-
-    private static @Nullable Entry find(RocksStore store, long id, long amount) {
-        byte[] attempt = transfer(id, amount);
-        return store.find(0, id, attempt, 0, attempt.length);
-    }
-
-    private static Marker marker(long sequence, long height) {
-        return new Marker(new ChainHead(sequence, LEDGER, LEDGER), height, LEDGER);
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.GatewayStatus;
+import meridian.client.store.BackupStatus;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
@@ -80,6 +81,13 @@ final class OperatorRoutes {
                 .put("height", status.height())
                 .put("indexed_batches", status.indexedBatches())
                 .put("chain_batches", status.chainBatches());
+        BackupStatus backup = tenant.hosted().backupStatus();
+        json.putObject("backup")
+                .put("stale", backup.isStale())
+                .put("age_s", backup.age().toSeconds())
+                .put("height", backup.height())
+                .put("pending_bytes", backup.pendingBytes())
+                .put("problem", backup.problem());
         tenant.hosted().network().problems().forEach(json.putObject("unreachable")::put);
         return Response.json(200, json);
     }

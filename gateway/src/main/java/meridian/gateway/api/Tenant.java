@@ -83,6 +83,16 @@ public final class Tenant {
                 "Of the bank's chain",
                 bank,
                 now -> now.chainBatches() - now.indexedBatches());
+        metrics.gauge(
+                "gateway.backup.age.seconds",
+                "Since the newest whole backup was taken",
+                bank,
+                () -> hosted.backupStatus().age().toSeconds());
+        metrics.gauge(
+                "gateway.backup.pending.bytes",
+                "That the backup under way has yet to store",
+                bank,
+                () -> hosted.backupStatus().pendingBytes());
     }
 
     private void gauge(Metrics metrics, String metric, String help, Tags tags, ToDoubleFunction<GatewayStatus> value) {

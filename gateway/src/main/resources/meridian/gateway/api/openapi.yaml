@@ -665,6 +665,16 @@ components:
         height: { type: integer, format: int64 }
         indexed_batches: { type: integer, format: int64 }
         chain_batches: { type: integer, format: int64 }
+        backup:
+          type: object
+          description: Its newest whole automatic backup.
+          additionalProperties: true
+          properties:
+            stale: { type: boolean, description: Whether it is over 30 minutes old. }
+            age_s: { type: integer, format: int64, description: "Since it was taken, or since the start if there is none." }
+            height: { type: integer, format: int64 }
+            pending_bytes: { type: integer, format: int64, description: What the backup under way has yet to store. }
+            problem: { type: [string, "null"], description: Why the last attempt failed. }
         unreachable: { type: object, additionalProperties: { type: string }, description: The reason for each node. }
     Error:
       type: object

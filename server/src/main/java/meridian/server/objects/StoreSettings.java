@@ -10,6 +10,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.wire.MalformedException;
 import meridian.server.process.SettingsFile;
+import meridian.transport.process.FolderStore;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 import tools.jackson.databind.JsonNode;
@@ -49,7 +50,7 @@ public sealed interface StoreSettings {
     record Folder(Path path) implements StoreSettings {
         @Override
         public ObjectStore open() {
-            return new FolderStore(path);
+            return FolderStore.in(path);
         }
 
         @Override

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import meridian.protocol.json.Json;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.JsonNode;
 
 /// The routes beyond plain transfers. Each test has accounts of its own, on one running ledger.
@@ -235,6 +237,35 @@ class OperationsApiTest {
 
         assertEquals(List.of("true", "true"), column(post("B01", "/v1/transfers", array(before, after)), "replayed"));
         assertEquals("997.00", get("B01", "/v1/accounts/B01-7?").field("balance"));
+    }
+
+    @Test
+    void aWipedGatewayRestoresItselfAndStillKnowsWhatCameAfterItsBackup(@TempDir Path dir) throws Exception {
+        String before = transfer(randomUUID(), "B01-57", "B02-57", "1");
+        String after = transfer(randomUUID(), "B01-57", "B02-57", "2");
+        long height = post("B01", "/v1/transfers", before).json().path("height").asLong();
+        byte[] usual = Files.readAllBytes(ledger.settingsOf(GATEWAY));
+        ledger.stop(GATEWAY);
+        var eager = (ObjectNode) Json.parse(usual);
+        Files.write(ledger.settingsOf(GATEWAY), Json.toBytes(eager.put("backup_interval_s", 1)));
+        ledger.start(GATEWAY);
+        Files.write(ledger.settingsOf(GATEWAY), usual);
+        SmallLedger.await("a backup has the first transfer", () -> backedUpHeight() >= height);
+        ledger.stop(GATEWAY);
+        ledger.start(GATEWAY);
+        post("B01", "/v1/transfers", after);
+
+        ledger.stop(GATEWAY);
+        Files.move(settings().data().resolve("B01"), dir.resolve("lost"));
+        ledger.start(GATEWAY);
+
+        assertEquals(List.of("true", "true"), column(post("B01", "/v1/transfers", array(before, after)), "replayed"));
+        assertEquals("997.00", get("B01", "/v1/accounts/B01-57?").field("balance"));
+        assertTrue(height > 0 && backedUpHeight() >= height, "it names the backup that it came from");
+    }
+
+    private static long backedUpHeight() throws Exception {
+        return ledger.asBank("B01", "/v1/status", null).json().at("/backup/height").asLong();
     }
 
     private static GatewaySettings settings() {

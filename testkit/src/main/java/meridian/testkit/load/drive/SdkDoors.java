@@ -72,9 +72,7 @@ public final class SdkDoors implements Doors {
                     .filter(bank -> !bank.bank().equals(absentBank))
                     .toList();
             if (banks.isEmpty()) continue;
-            var settings =
-                    new GatewaySettings(all.name(), all.genesis(), all.data(), all.http(), banks, all.batchTick());
-            host(entry, GatewayProcess.start(settings, all.data(), tuning));
+            host(entry, GatewayProcess.start(all.withBanks(banks), all.data(), tuning));
             serving.add(entry);
         }
         if (serving.isEmpty()) throw new CommandFailure("this host needs a bank other than " + absentBank);

@@ -1,0 +1,225 @@
+package meridian.client.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.client.store.BackupShelf.Claim;
+import meridian.client.store.BackupShelf.Listed;
+import meridian.client.store.Manifest.Piece;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.port.ObjectStoreException;
+import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
+
+/// Gives a data folder the index of its bank's newest whole backup. Every byte is checked against a manifest that the
+/// bank signed, so a store can withhold a backup or offer an old one, and no more. It resumes after a crash.
+final class BackupRestore {
+    private static final System.Logger LOG = System.getLogger(BackupRestore.class.getName());
+    private static final int FETCHERS = 8;
+    private static final int MOST_ATTEMPTS = 4;
+
+    /// The ledger gives ids faster than a store that brings less than this in each span of patience.
+    private static final int LEAST_PROGRESS_BYTES = 4 << 20;
+
+    private final BackupShelf shelf;
+    private final Path data;
+    private final Path draft;
+    private final Duration patience;
+    private final AtomicLong progressBytes = new AtomicLong();
+
+    /// The files in which an earlier attempt may have left pieces.
+    private final Set<String> resumed = ConcurrentHashMap.newKeySet();
+
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            FETCHERS + 1, Thread.ofPlatform().name("restore-", 1).daemon().factory());
+
+    private BackupRestore(BackupShelf shelf, Path data, Duration patience) {
+        this.shelf = shelf;
+        this.data = data;
+        this.patience = patience;
+        draft = data.resolve("restoring");
+    }
+
+    /// Leaves the index as it is if no backup can be had. The caller holds the folder's lock.
+    ///
+    /// @param patience how long to wait for a store that brings next to nothing
+    static void into(Path data, BackupShelf shelf, Duration patience) throws IOException {
+        new BackupRestore(shelf, data, patience).run();
+    }
+
+    private void run() throws IOException {
+        long startNanos = System.nanoTime();
+        Manifest manifest = fetchWatched().orElse(null);
+        if (manifest != null) {
+            Backups.install(draft, draft.resolve(RocksStore.INDEX), data);
+            LastBackup.in(data).write(manifest);
+            LOG.log(
+                    Level.INFO,
+                    "restored %d ids through height %d into %s in %d ms"
+                            .formatted(
+                                    manifest.summary().ids(),
+                                    manifest.summary().marker().height(),
+                                    data,
+                                    NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+        }
+        Folders.delete(draft);
+    }
+
+    /// A call to a store may never return, so this thread makes none.
+    private Optional<Manifest> fetchWatched() {
+        Future<Optional<Manifest>> fetching = threads.submit(this::fetchNewest);
+        try {
+            do {
+                try {
+                    return fetching.get(patience.toNanos(), NANOSECONDS);
+                } catch (TimeoutException _) {
+                    // Worth waiting for while it moves.
+                }
+            } while (progressBytes.getAndSet(0) >= LEAST_PROGRESS_BYTES);
+            warn("the store is too slow");
+        } catch (ExecutionException e) {
+            warn(String.valueOf(e.getCause()));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            threads.shutdownNow();
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Manifest> fetchNewest() throws ObjectStoreException, IOException, InterruptedException {
+        var spoilt = new HashSet<Hash>();
+        for (int attempt = 1; attempt <= MOST_ATTEMPTS; attempt++) {
+            Manifest manifest = newestWithout(spoilt).orElse(null);
+            if (manifest == null) return Optional.empty();
+            try {
+                Set<Hash> wrong = fetch(manifest);
+                if (wrong.isEmpty()) return Optional.of(manifest);
+                spoilt.addAll(wrong);
+            } catch (ExecutionException e) {
+                if (attempt == MOST_ATTEMPTS) throw new IOException(e.getCause());
+            }
+        }
+        throw new IOException("the backups are damaged");
+    }
+
+    private Optional<Manifest> newestWithout(Set<Hash> spoilt) throws ObjectStoreException {
+        List<Listed> all = shelf.manifests();
+        if (all.isEmpty()) return Optional.empty();
+        Set<Hash> usable = shelf.pieces();
+        usable.removeAll(spoilt);
+        Optional<Manifest> newest = all.stream()
+                .flatMap(listed -> Optional.ofNullable(listed.signed()).stream())
+                .filter(shelf::isTrusted)
+                .map(Manifest.Signed::manifest)
+                .filter(manifest -> manifest.files().stream().allMatch(file -> usable.containsAll(file.hashes())))
+                .max(comparingLong(
+                        manifest -> manifest.summary().marker().head().sequence()));
+        if (newest.isEmpty()) warn("none of " + all.size() + " is whole and signed with this payment key");
+        return newest;
+    }
+
+    /// Returns the pieces that came wrong. If there are none, the draft is the backup, and durable.
+    private Set<Hash> fetch(Manifest manifest) throws IOException, ExecutionException, InterruptedException {
+        Claim claim = shelf.newClaim();
+        boolean isClaimed = attempt(() -> claim.publish(manifest));
+        prepareDraft(manifest);
+        List<Piece> pieces = manifest.pieces();
+        var fetches = new ArrayList<Future<Boolean>>();
+        for (Piece piece : pieces) fetches.add(threads.submit(() -> fetch(piece)));
+        var wrong = new HashSet<Hash>();
+        ExecutionException failure = null;
+        // All must have ended before another attempt writes to the same files.
+        for (int i = 0; i < pieces.size(); i++) {
+            try {
+                if (!fetches.get(i).get()) wrong.add(pieces.get(i).hash());
+            } catch (ExecutionException e) {
+                failure = e;
+            }
+            isClaimed = isClaimed && attempt(claim::renewIfDue);
+        }
+        if (failure != null) throw failure;
+        if (wrong.isEmpty()) finishDraft(manifest);
+        return wrong;
+    }
+
+    private boolean fetch(Piece piece) throws IOException, ObjectStoreException {
+        try (FileChannel file = FileChannel.open(draft.resolve(piece.file()), READ, WRITE)) {
+            boolean isThere = resumed.contains(piece.file())
+                    && new FileRange(file, piece.offset(), piece.size()).hash().equals(piece.hash());
+            if (isThere) progressBytes.addAndGet(piece.size());
+            boolean isRight = isThere
+                    || shelf.fetch(piece, (offset, bytes) -> {
+                        for (var rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+                            file.write(rest, piece.offset() + offset + rest.position());
+                        }
+                        progressBytes.addAndGet(bytes.length);
+                    });
+            file.force(false);
+            return isRight;
+        }
+    }
+
+    /// Keeps what an earlier attempt fetched of the same files.
+    private void prepareDraft(Manifest manifest) throws IOException {
+        SecretFiles.createFolder(draft.resolve(RocksStore.INDEX));
+        SecretFiles.createFolder(draft.resolve(RocksStore.EVIDENCE));
+        var strays = new HashSet<>(Folders.filesUnder(draft));
+        for (Manifest.File file : manifest.files()) {
+            Path path = draft.resolve(file.name());
+            if (strays.remove(path)) resumed.add(file.name());
+            try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+                channel.truncate(file.size());
+            }
+        }
+        for (Path stray : strays) Files.delete(stray);
+    }
+
+    private void finishDraft(Manifest manifest) throws IOException {
+        for (Manifest.File file : manifest.files()) {
+            Files.setLastModifiedTime(draft.resolve(file.name()), FileTime.from(file.modifiedNanos(), NANOSECONDS));
+        }
+        DurableFiles.sync(draft.resolve(RocksStore.INDEX));
+    }
+
+    private interface StoreCall {
+        void run() throws ObjectStoreException;
+    }
+
+    /// A store that is full or read-only can still be restored from.
+    private static boolean attempt(StoreCall write) {
+        try {
+            write.run();
+            return true;
+        } catch (ObjectStoreException _) {
+            return false;
+        }
+    }
+
+    private void warn(String why) {
+        LOG.log(Level.WARNING, "no backup is restored into " + data + ", so its index comes from the ledger: " + why);
+    }
+}

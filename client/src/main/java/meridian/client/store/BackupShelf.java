@@ -1,0 +1,180 @@
+package meridian.client.store;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import meridian.client.store.Manifest.Piece;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.port.ObjectStore;
+import meridian.protocol.port.ObjectStoreException;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.transport.process.FolderStore;
+import org.jspecify.annotations.Nullable;
+
+/// One bank's backups in an object store, which all its gateways share without a lock.
+///
+/// A piece is named by its hash, and stays while any manifest names it. A gateway publishes a manifest *before* it
+/// stores or fetches the pieces, so nobody removes what another is about to need. Any thread may call it.
+final class BackupShelf {
+    /// A gateway renews the manifest that it works on well within this time, so an older one has no user.
+    static final Duration UNUSED_AFTER = Duration.ofHours(1);
+
+    private static final Duration RENEW_AFTER = Duration.ofMinutes(5);
+    private static final int MAX_MANIFEST_BYTES = 64 << 20;
+    private static final int READ_BYTES = 4 << 20;
+    private static final Pattern MANIFEST = Pattern.compile("\\d{1,18}-[0-9a-f-]{36}");
+    private static final Pattern PIECE = Pattern.compile("[0-9a-f]{64}");
+
+    /// @param signed null if it is unreadable, or went away after the listing
+    record Listed(String name, Manifest.@Nullable Signed signed) {
+        long createdMillis() {
+            return Long.parseLong(name.substring(0, name.indexOf('-')));
+        }
+    }
+
+    @FunctionalInterface
+    interface Sink {
+        void accept(int offset, byte[] bytes) throws IOException;
+    }
+
+    /// The place of the manifest that this gateway works on.
+    final class Claim {
+        private final String name = clock.millis() + "-" + UUID.randomUUID();
+        private @Nullable Manifest published;
+
+        String name() {
+            return name;
+        }
+
+        /// Signs a manifest with the present key, stores it in place of the claim's last, and reads it back.
+        void publish(Manifest manifest) throws ObjectStoreException {
+            Manifest renewed = manifest.at(clock.millis());
+            var signed = new Manifest.Signed(renewed, domain.sign(key.get(), renewed));
+            byte[] bytes = signed.encoded();
+            store.put(manifests + "/" + name, bytes.length, () -> new ByteArrayInputStream(bytes));
+            if (!signed.equals(read(name))) throw new ObjectStoreException("a manifest came back changed");
+            published = renewed;
+        }
+
+        void renewIfDue() throws ObjectStoreException {
+            if (published != null && clock.millis() - published.timeMillis() > RENEW_AFTER.toMillis()) publish(published);
+        }
+    }
+
+    private final ObjectStore store;
+    private final SigningDomain domain;
+    private final int bank;
+    private final Supplier<Signer> key;
+    private final InstantSource clock;
+    private final String manifests;
+    private final String pieces;
+
+    BackupShelf(ObjectStore store, SigningDomain domain, int bank, Supplier<Signer> key, InstantSource clock) {
+        this.store = store;
+        this.domain = domain;
+        this.bank = bank;
+        this.key = key;
+        this.clock = clock;
+        String folder = "gateways/" + domain.ledger() + "/" + bank;
+        manifests = folder + "/manifests";
+        pieces = folder + "/pieces";
+    }
+
+    long nowMillis() {
+        return clock.millis();
+    }
+
+    boolean sharesDiskWith(Path file) throws IOException {
+        return store instanceof FolderStore folder && folder.sharesDiskWith(file);
+    }
+
+    Claim newClaim() {
+        return new Claim();
+    }
+
+    /// Only the payment key in use vouches for a backup. Its holder could pay twice anyway, and a key that was replaced
+    /// may be a thief's.
+    boolean isTrusted(Manifest.Signed signed) {
+        return signed.manifest().summary().bank() == bank
+                && domain.verify(key.get().key(), signed.manifest(), signed.signature());
+    }
+
+    List<Listed> manifests() throws ObjectStoreException {
+        var all = new ArrayList<Listed>();
+        for (String name : namesIn(manifests, MANIFEST)) all.add(new Listed(name, read(name)));
+        return all;
+    }
+
+    void withdraw(String manifest) throws ObjectStoreException {
+        store.delete(manifests + "/" + manifest);
+    }
+
+    /// Those that the store says it has.
+    Set<Hash> pieces() throws ObjectStoreException {
+        return new HashSet<>(namesIn(pieces, PIECE).stream().map(Hash::fromHex).toList());
+    }
+
+    void put(Piece piece, Supplier<InputStream> content) throws ObjectStoreException {
+        store.put(pieces + "/" + piece.hash(), piece.size(), content);
+    }
+
+    /// Passes on whatever the store has, and then says whether that was the piece.
+    boolean fetch(Piece piece, Sink sink) throws ObjectStoreException, IOException {
+        MessageDigest digest = Sha256.newDigest();
+        for (int offset = 0; offset < piece.size(); offset += READ_BYTES) {
+            int length = Math.min(READ_BYTES, piece.size() - offset);
+            byte[] bytes = store.get(pieces + "/" + piece.hash(), offset, length);
+            if (bytes == null || bytes.length != length) return false;
+            digest.update(bytes);
+            sink.accept(offset, bytes);
+        }
+        return Hash.of(digest.digest()).equals(piece.hash());
+    }
+
+    /// Withdraws the manifests that are `obsolete`, and removes the pieces that no other names.
+    void sweep(Predicate<Listed> obsolete) throws ObjectStoreException {
+        // Pieces are listed first, so the manifest of each has been published before the manifests are read.
+        Set<Hash> unused = pieces();
+        boolean knowsAllUses = true;
+        for (Listed listed : manifests()) {
+            Manifest.Signed signed = listed.signed();
+            if (obsolete.test(listed)) withdraw(listed.name());
+            else if (signed == null) knowsAllUses = false;
+            else signed.manifest().files().forEach(file -> file.hashes().forEach(unused::remove));
+        }
+        if (!knowsAllUses) return;
+        for (Hash hash : unused) store.delete(pieces + "/" + hash);
+    }
+
+    private Manifest.@Nullable Signed read(String name) throws ObjectStoreException {
+        byte[] bytes = store.get(manifests + "/" + name, 0, MAX_MANIFEST_BYTES);
+        try {
+            return bytes == null ? null : Reader.decode(bytes, Manifest.Signed::read);
+        } catch (MalformedException _) {
+            return null;
+        }
+    }
+
+    private List<String> namesIn(String folder, Pattern form) throws ObjectStoreException {
+        return store.list(folder).stream()
+                .map(name -> name.substring(name.lastIndexOf('/') + 1))
+                .filter(form.asMatchPredicate())
+                .toList();
+    }
+}

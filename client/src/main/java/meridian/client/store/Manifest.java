@@ -1,0 +1,91 @@
+package meridian.client.store;
+
+import static meridian.protocol.wire.MalformedException.require;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.Signature;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+
+/// What one automatic backup consists of: the files of a store's copy, each as the hashes of its pieces.
+///
+/// @param timeMillis when a gateway last showed that it needs these pieces
+record Manifest(IndexSummary summary, long timeMillis, List<File> files) implements Signable {
+    static final int PIECE_BYTES = 32 << 20;
+
+    private static final int VERSION = 1;
+    private static final int MAX_LISTED = 1 << 20;
+    private static final int MAX_NAME_BYTES = 200;
+    private static final Pattern NAME = Pattern.compile("(\\w+/)?\\w[\\w.-]*");
+
+    /// @param name within the copy
+    /// @param modifiedNanos with the name and the size, tells its gateway that a file need not be hashed again
+    record File(String name, long size, long modifiedNanos, List<Hash> hashes) implements Writable {
+        File {
+            require(NAME.matcher(name).matches(), "a backup's file has a bad name");
+            require(hashes.size() == Math.ceilDiv(size, PIECE_BYTES), "a backup's file has too few or many pieces");
+        }
+
+        Stream<Piece> pieces() {
+            return IntStream.range(0, hashes.size()).mapToObj(i -> {
+                long offset = (long) i * PIECE_BYTES;
+                return new Piece(name, offset, (int) Math.min(PIECE_BYTES, size - offset), hashes.get(i));
+            });
+        }
+
+        static File read(Reader in) {
+            return new File(in.text(MAX_NAME_BYTES), in.u64(), in.i64(), in.list(MAX_LISTED, Hash::read));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.text(name).u64(size).i64(modifiedNanos).list(hashes);
+        }
+    }
+
+    record Piece(String file, long offset, int size, Hash hash) {}
+
+    record Signed(Manifest manifest, Signature signature) implements Writable {
+        static Signed read(Reader in) {
+            return new Signed(Manifest.read(in), Signature.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(manifest).put(signature);
+        }
+    }
+
+    List<Piece> pieces() {
+        return files.stream().flatMap(File::pieces).toList();
+    }
+
+    long sizeBytes() {
+        return files.stream().mapToLong(File::size).sum();
+    }
+
+    Manifest at(long laterMillis) {
+        return new Manifest(summary, laterMillis, files);
+    }
+
+    @Override
+    public String purpose() {
+        return "gateway-backup/1";
+    }
+
+    static Manifest read(Reader in) {
+        in.version(VERSION);
+        return new Manifest(IndexSummary.read(in), in.u64(), in.list(MAX_LISTED, File::read));
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.version(VERSION).put(summary).u64(timeMillis).list(files);
+    }
+}
