@@ -136,3 +136,12 @@ tests:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 8m
         exp_samples: [{ labels: '{alertname="MeridianViewsSkipped", instance="b"}', value: 1 }]
+  - name: only a gateway whose backups have stopped alerts
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_backup_age_seconds{bank="B01"}', values: 0+60x40 }
+      - { series: 'meridian_gateway_backup_age_seconds{bank="B02"}', values: 45x40 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: '{alertname="MeridianGatewayBackupStale", bank="B01"}', value: 1 }]

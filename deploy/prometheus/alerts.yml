@@ -163,3 +163,10 @@ groups:
         annotations:
           summary: "The gateway of {{ $labels.bank }} on {{ $labels.instance }} cannot pay"
           runbook: docs/monitoring.md#meridiangatewaycannotwrite
+      - alert: MeridianGatewayBackupStale
+        expr: meridian_gateway_backup_age_seconds > 1800
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest backup of the gateway of {{ $labels.bank }} on {{ $labels.instance }} is {{ $value | humanizeDuration }} old"
+          runbook: docs/monitoring.md#meridiangatewaybackupstale

@@ -73,7 +73,8 @@ final class BackupShelf {
         }
 
         void renewIfDue() throws ObjectStoreException {
-            if (published != null && clock.millis() - published.timeMillis() > RENEW_AFTER.toMillis()) publish(published);
+            if (published != null && clock.millis() - published.timeMillis() > RENEW_AFTER.toMillis())
+                publish(published);
         }
     }
 

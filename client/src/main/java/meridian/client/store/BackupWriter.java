@@ -97,8 +97,8 @@ final class BackupWriter {
     private boolean isObsolete(Listed listed, IndexSummary newest) {
         Manifest.Signed signed = listed.signed();
         if (signed == null) {
- return own.remove(listed.name()) || shelf.nowMillis() - listed.createdMillis() > UNREADABLE_KEPT.toMillis();
-}
+            return own.remove(listed.name()) || shelf.nowMillis() - listed.createdMillis() > UNREADABLE_KEPT.toMillis();
+        }
         boolean isUnused = shelf.nowMillis() - signed.manifest().timeMillis() > BackupShelf.UNUSED_AFTER.toMillis();
         return newest.covers(signed.manifest().summary()) && (own.remove(listed.name()) || isUnused);
     }

@@ -120,7 +120,9 @@ class AutomaticBackupsTest {
         try (var wiped = new Life(shelf(faulty))) {
             wiped.backUp(32, 32);
         }
-        assertTrue(faulty.storedBytes.get() - wholeBytes < wholeBytes / 5, faulty.storedBytes.get() + " after " + wholeBytes);
+        assertTrue(
+                faulty.storedBytes.get() - wholeBytes < wholeBytes / 5,
+                faulty.storedBytes.get() + " after " + wholeBytes);
         assertEquals(32, restoredBatches());
     }
 
@@ -220,7 +222,11 @@ class AutomaticBackupsTest {
             for (int batch = 2, failing = 0; ; batch++, failing += 2) {
                 var left = new AtomicInteger(failing);
                 faulty.hook = (_, _) -> failIf(left.getAndDecrement() <= 0);
-                long wholeBatches = requireNonNull(life.writer.last()).summary().marker().head().sequence();
+                long wholeBatches = requireNonNull(life.writer.last())
+                        .summary()
+                        .marker()
+                        .head()
+                        .sequence();
                 try {
                     life.backUp(batch, batch);
                 } catch (ObjectStoreException _) {

@@ -17,6 +17,7 @@ import java.util.logging.Logger;
 import meridian.client.store.Backups;
 import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.json.Json;
 import meridian.protocol.proof.Receipt;
 import meridian.testkit.http.SmallLedger.Answer;
 import meridian.transport.process.KeyFile;
@@ -24,9 +25,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import meridian.protocol.json.Json;
-import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The routes beyond plain transfers. Each test has accounts of its own, on one running ledger.
 class OperationsApiTest {
@@ -265,7 +265,10 @@ class OperationsApiTest {
     }
 
     private static long backedUpHeight() throws Exception {
-        return ledger.asBank("B01", "/v1/status", null).json().at("/backup/height").asLong();
+        return ledger.asBank("B01", "/v1/status", null)
+                .json()
+                .at("/backup/height")
+                .asLong();
     }
 
     private static GatewaySettings settings() {
