@@ -28,8 +28,10 @@ final class Speculation {
         this.ledger = ledger;
     }
 
-    /// Any thread.
+    /// On the thread that calls [#expectFinal].
     void follow(List<Block> proposed) {
+        // The void blocks after an epoch's end are finalized too, and the next epoch uses their heights again.
+        if (epochOf(proposed) != epochOf(chain)) finalHeight = 0;
         chain = proposed;
         wake();
     }
@@ -64,5 +66,9 @@ final class Speculation {
         if (executed == null) return;
         listeners.forEach(listener -> listener.speculated(executed));
         if (next + 1 < open.size()) wake();
+    }
+
+    private static long epochOf(List<Block> blocks) {
+        return blocks.isEmpty() ? 0 : blocks.getFirst().header().epoch();
     }
 }

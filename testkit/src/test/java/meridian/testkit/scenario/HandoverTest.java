@@ -12,11 +12,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import meridian.client.Await;
+import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -52,7 +54,7 @@ class HandoverTest {
 
     @Test
     void aSwapAddsThreeTripsToTheLongestWait() {
-        // The blocks around a handover get no early certificates, so the calm wait to compare with is for COMMITs.
+        // An epoch's last block gets no early certificate, so the calm wait to compare with is for COMMITs.
         consortium.banks().forEach(bank -> bank.waitFor(Await.COMMIT));
         Duration ended = await(HandoverTest::proposesAnAct).at();
         Sent proposed = await(HandoverTest::proposesInEpoch2);
@@ -75,6 +77,23 @@ class HandoverTest {
                 longestWait(ended.minusMillis(100), ended.plusMillis(300)).minus(calm);
         assertTrue(added.dividedBy(TRIP) <= 3, added.toString());
         assertEquals(1, consortium.view());
+    }
+
+    @Test
+    void theNextEpochsFirstBlockGetsAnEarlyCertificateThoughVoidBlocksWereFinalizedAtItsHeight() {
+        await(HandoverTest::commitsInEpoch2);
+        consortium.runFor(ofMillis(100));
+
+        long firstHeight = consortium.committee().firstHeight();
+        long signers = sent.stream()
+                .filter(each -> each.message() instanceof Executed(var pushes)
+                        && pushes.stream()
+                                .anyMatch(push -> push.signed().statement() instanceof Outcome outcome
+                                        && outcome.height() == firstHeight))
+                .map(Sent::machine)
+                .distinct()
+                .count();
+        assertTrue(signers >= consortium.committee().quorum(), signers + " signed an OUTCOME");
     }
 
     @Test
