@@ -178,6 +178,14 @@ public final class Journal implements Records {
         });
     }
 
+    /// Runs the task on the journal's loop after those of every [#afterSync] so far, with no sync of its own.
+    void afterPendingSync(Runnable task) {
+        loop.post(() -> {
+            if (waiting.isEmpty()) task.run();
+            else waiting.add(task);
+        });
+    }
+
     private void sync() {
         if (waiting.isEmpty()) return;
         long start = loop.nanoTime();

@@ -91,7 +91,10 @@ public final class SigningGuard {
     /// The block log holds everything up to this height.
     public void logged(long height) {
         Certificate<Commit> handover = marks.handover();
-        if (handover != null && handover.statement().height() <= height) marks = marks.holding(null);
+        if (handover != null && handover.statement().height() <= height) {
+            marks = marks.holding(null);
+            journal.afterPendingSync(vouching.released(marks));
+        }
         vouching.logged(height);
         holdLock();
     }

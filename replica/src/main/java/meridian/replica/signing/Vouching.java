@@ -1,5 +1,8 @@
 package meridian.replica.signing;
 
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.crypto.Hash;
@@ -20,7 +23,11 @@ final class Vouching {
         }
     }
 
+    /// OUTCOMEs of one grade are due for the blocks above `floor`, up to `top`.
+    private record Due(Hash top, long floor) {}
+
     private final Contents contents;
+    private final Map<Grade, Due> awaitingHandover = new EnumMap<>(Grade.class);
     private OwnVotes ownVotes = new OwnVotes();
     private @Nullable Warrants warrants;
     private long loggedHeight;
@@ -35,10 +42,26 @@ final class Vouching {
     void seated(Warrants ofSeat) {
         warrants = ofSeat;
         ownVotes = new OwnVotes();
+        awaitingHandover.clear();
     }
 
     void logged(long height) {
         loggedHeight = height;
+    }
+
+    /// Hands over the warrants that the handover held back, once the marks no longer hold it. It must run after every
+    /// vote so far is synced and sent.
+    Runnable released(Marks marks) {
+        var held = new EnumMap<>(awaitingHandover);
+        awaitingHandover.clear();
+        List<Step> steps = held.entrySet().stream()
+                .map(each -> warrant(
+                        marks,
+                        each.getKey(),
+                        each.getValue().top(),
+                        each.getValue().floor()))
+                .toList();
+        return () -> steps.forEach(step -> step.warrant().run());
     }
 
     /// Rule 11, for a block that the journal has.
@@ -86,6 +109,7 @@ final class Vouching {
 
     /// Rule 12: OUTCOMEs wait for the handover as COMMITs do, and a decided block needs none.
     private Step warrant(Marks marks, Grade grade, Hash top, long floor) {
+        if (marks.handover() != null) awaitingHandover.put(grade, new Due(top, floor));
         if (warrants == null || marks.handover() != null) return Step.plain(marks);
         Decision decided = marks.decided();
         return new Step(marks, warrants.upTo(grade, top, Math.max(floor, decided == null ? 0 : decided.height())));

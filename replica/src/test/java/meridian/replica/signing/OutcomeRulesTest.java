@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
@@ -206,6 +207,21 @@ class OutcomeRulesTest extends GuardRig {
         guard.logged(0);
         lock(second);
         assertEquals(List.of(1L, 2L), warranted(LOCKED));
+    }
+
+    @Test
+    void rule12WhatTheHandoverHeldBackIsWarrantedOnceTheVotesAreSyncedAndNeedsNoFurtherVote() {
+        guard.holdHandover(
+                new Certificate<>(new Commit(0, 0, 0, BEFORE, Hash.ZERO, Hash.ZERO, Hash.ZERO, committee), List.of()));
+        notarize(first);
+        lock(first);
+        var warrantsBeforeTheVote = new ArrayList<Warrant>();
+        guard.notarize(second, UNSIGNED, _ -> warrantsBeforeTheVote.addAll(warrants));
+        guard.logged(0);
+        platform.runTasks();
+        assertEquals(List.of(), warrantsBeforeTheVote);
+        assertEquals(List.of(1L), warranted(LOCKED));
+        assertEquals(List.of(2L), warranted(VOTED));
     }
 
     @Test
