@@ -141,7 +141,7 @@ public final class Replica implements Part {
     private final class ToOrdering implements FollowerListener {
         @Override
         public void restored(Restored state) {
-            ordering.restored(new Standing(state.commit(), state.heads(), state.roster()));
+            ordering.restored(new Standing(state.commit(), state.banks(), state.roster()));
         }
 
         @Override
@@ -151,11 +151,10 @@ public final class Replica implements Part {
                     : block.membership().enactments().stream()
                             .filter(enactment -> enactment.at().height() == block.height())
                             .count();
-            ordering.charge(block.block(), block.roster());
             ordering.executed(
-                    new Standing(block.commit(), block.heads(), block.roster()),
+                    new Standing(block.commit(), block.banks(), block.roster()),
                     block.block().header(),
-                    Waste.of(block.block(), block.batchResults(), (int) enacted),
+                    Waste.of(block.block(), block.batchResults(), (int) enacted, block.banks(), block.roster()),
                     block::batchProofs);
         }
 

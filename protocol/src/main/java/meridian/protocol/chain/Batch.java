@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Batch implements Writable, BankOperations {
     private static final int OVERHEAD_BYTES = 146;
 
+    /// The largest [#sizeBytes].
+    public static final int MAX_SIZE_BYTES = OVERHEAD_BYTES + Limits.BATCH_BYTES;
+
     private final BatchHeader header;
     private final Signature signature;
     private final byte[] operations;

@@ -20,16 +20,16 @@ public record BankState(
     /// What the bank has used of its allowances, which version 1 of the rules does not count.
     ///
     /// @param checksRestoredMs the ledger time by which its allowance of signature checks is whole again
-    public record Usage(long accountsOpened, long checksRestoredMs) implements Writable {
-        public static final Usage NONE = new Usage(0, 0);
+    public record Usage(long accountsOpened, long checksRestoredMs, LogUsage log) implements Writable {
+        public static final Usage NONE = new Usage(0, 0, LogUsage.NONE);
 
         static Usage read(Reader in) {
-            return new Usage(in.u64(), in.u64());
+            return new Usage(in.u64(), in.u64(), LogUsage.read(in));
         }
 
         @Override
         public void write(Writer out) {
-            out.u64(accountsOpened).u64(checksRestoredMs);
+            out.u64(accountsOpened).u64(checksRestoredMs).put(log);
         }
     }
 

@@ -18,7 +18,7 @@ public record Parameters(SortedMap<String, Long> values) implements Writable {
     }
 
     /// Every parameter, set as for a new ledger. That leaves the number of funding approvals to the rules, and
-    /// a bank's share of the log, on which no result depends, to its default.
+    /// a bank's share of the log to its default.
     public static Parameters defaults() {
         var values = new TreeMap<String, Long>();
         for (Parameter parameter : Parameter.values()) values.put(parameter.toString(), parameter.byDefault());

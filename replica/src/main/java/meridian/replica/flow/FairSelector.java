@@ -39,11 +39,13 @@ public final class FairSelector {
             .thenComparingInt(candidate -> candidate.pooled().batch().sizeBytes());
 
     private final BatchPool pool;
+    private final LogShares shares;
     private final Map<Integer, Long> nextTurns = new HashMap<>();
     private long turn;
 
-    public FairSelector(BatchPool pool) {
+    public FairSelector(BatchPool pool, LogShares shares) {
         this.pool = pool;
+        this.shares = shares;
     }
 
     /// Batches that all apply, in this order, after `heads`. The last may overshoot the budget, so none is too big.
@@ -74,7 +76,7 @@ public final class FairSelector {
 
     private void offer(Queue<Candidate> candidates, int bank, ChainHead head, Taken taken) {
         Pooled next = pool.next(bank, head);
-        if (next == null) return;
+        if (next == null || !shares.hasRoomAfter(bank, head.sequence())) return;
         candidates.add(new Candidate(Math.max(turn, nextTurns.getOrDefault(bank, 0L)), next, head, taken));
     }
 }

@@ -2,47 +2,87 @@ package meridian.replica.flow;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import meridian.protocol.chain.Batch;
-import meridian.protocol.chain.Block;
-import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 
-/// What each bank may still add to the block log: a day's share at once, which comes back evenly over a day.
+/// What each bank may still add to the block log, by the last block that this node has executed.
 ///
-/// It is charged by final blocks and goes by ledger time, so members agree without talking, and a bank gains nothing by
-/// showing each member other batches. Safe on any thread.
+/// Execution keeps the count, so it outlives restarts and is the same everywhere. But execution follows ordering, so a
+/// leader reckons every batch that it has yet to execute at the largest size. However far its execution lags, it then
+/// overdraws a share by less than one batch, and only a liar's block has an [#excessBytes]. One thread feeds it, and
+/// any
+/// may ask.
 public final class LogShares {
     private static final System.Logger LOG = System.getLogger(LogShares.class.getName());
-    private static final Duration DAY = Duration.ofDays(1);
 
-    private final Map<Integer, TokenBucket> shares = new ConcurrentHashMap<>();
-    private final Set<Integer> reported = ConcurrentHashMap.newKeySet();
-    private volatile long bytesPerSecond;
-    private volatile long ledgerNanos;
+    /// A leader's execution may trail a voter's by this many of one bank's batches, and it still has room for what is
+    /// owed.
+    private static final long TRAILING_BATCHES = 4L * Limits.WINDOW_BATCHES;
 
-    /// Takes each final block in turn.
-    public void charge(Block block, Roster roster) {
-        bytesPerSecond = roster.parameters().get(Parameter.BANK_BYTES_PER_DAY) / DAY.toSeconds();
-        ledgerNanos = block.header().timeMillis() * 1_000_000;
-        for (Batch batch : block.batches()) {
-            if (!roster.hasBank(batch.bank())) continue;
-            shares.computeIfAbsent(batch.bank(), _ -> new TokenBucket(() -> bytesPerSecond, DAY, ledgerNanos))
-                    .take(batch.sizeBytes(), ledgerNanos);
-            if (isUsedUp(batch.bank()) && reported.add(batch.bank()))
-                LOG.log(
-                        WARNING,
-                        "{0} is held to bank_bytes_per_day",
-                        roster.bank(batch.bank()).name());
+    private record Share(long sequence, long leftBytes) {}
+
+    private final BitSet reported = new BitSet();
+    private volatile Share[] shares = {};
+
+    /// Takes the banks' states after each executed block, or from a snapshot.
+    public void follow(List<BankState> banks, Roster roster, long timeMillis) {
+        var next = new Share[banks.size()];
+        Arrays.setAll(
+                next, i -> new Share(banks.get(i).head().sequence(), leftBytes(banks.get(i), roster, timeMillis)));
+        shares = next;
+        for (int bank = 0; bank < next.length; bank++) {
+            if (!isUsedUp(bank) || reported.get(bank)) continue;
+            reported.set(bank);
+            LOG.log(
+                    WARNING,
+                    "{0} is held to bank_bytes_per_day",
+                    roster.bank(bank).name());
         }
     }
 
     public boolean isUsedUp(int bank) {
-        TokenBucket share = shares.get(bank);
-        return share != null && !share.hasTokens(ledgerNanos);
+        return !hasRoomAfter(bank, 0);
+    }
+
+    /// Whether a leader may order the batch that follows this many of the bank's.
+    public boolean hasRoomAfter(int bank, long sequence) {
+        return hasRoom(bank, sequence, 0);
+    }
+
+    /// Whether every honest leader finds room for that batch, so that one who leaves it out may be blamed.
+    public boolean isOwedAfter(int bank, long sequence) {
+        return hasRoom(bank, sequence, TRAILING_BATCHES);
+    }
+
+    /// How much of a block's applied batches no honest leader would have ordered.
+    ///
+    /// @param banks their states after the block
+    public static long excessBytes(List<Batch> applied, List<BankState> banks, Roster roster, long timeMillis) {
+        var addedBytes = new long[banks.size()];
+        for (Batch batch : applied) addedBytes[batch.bank()] += batch.sizeBytes();
+        long excess = 0;
+        for (int bank = 0; bank < addedBytes.length; bank++) {
+            long overdrawn = -leftBytes(banks.get(bank), roster, timeMillis);
+            excess += Math.clamp(overdrawn - Batch.MAX_SIZE_BYTES, 0, addedBytes[bank]);
+        }
+        return excess;
+    }
+
+    private boolean hasRoom(int bank, long sequence, long spareBatches) {
+        Share[] known = shares;
+        if (bank >= known.length) return true;
+        long unexecuted = Math.max(0, sequence - known[bank].sequence());
+        return (unexecuted + spareBatches) * Batch.MAX_SIZE_BYTES < known[bank].leftBytes();
+    }
+
+    private static long leftBytes(BankState bank, Roster roster, long timeMillis) {
+        long bytesPerDay = roster.parameters().get(Parameter.BANK_BYTES_PER_DAY);
+        return bytesPerDay - bank.usage().log().bytesAt(timeMillis, bytesPerDay);
     }
 }

@@ -83,7 +83,7 @@ final class Pipeline {
         snapshotter.restored(loaded, snapshotWork);
         publish(loaded);
         var restored =
-                new Restored(loaded.commit(), loaded.summary(), loaded.heads(), loaded.membership(), follower.epochs());
+                new Restored(loaded.commit(), loaded.summary(), loaded.banks(), loaded.membership(), follower.epochs());
         listeners.forEach(listener -> listener.restored(restored));
         if (anchor != null && anchor.earlier() == null) announce(anchor.certificate());
         durable(durableHeight);

@@ -1,7 +1,7 @@
 package meridian.replica.follower;
 
 import java.util.List;
-import meridian.protocol.chain.ChainHead;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Roster;
@@ -10,10 +10,10 @@ import meridian.replica.membership.MembershipState;
 
 /// A certified state that was loaded from disk or fetched from peers.
 ///
-/// @param heads each bank's chain head, by the bank's index
+/// @param banks each bank's state, by the bank's index
 /// @param epochs reaches the roster's committee, and perhaps later ones
 public record Restored(
-        Commit commit, StateSummary summary, List<ChainHead> heads, MembershipState membership, EpochChain epochs) {
+        Commit commit, StateSummary summary, List<BankState> banks, MembershipState membership, EpochChain epochs) {
     public Roster roster() {
         return membership.roster();
     }

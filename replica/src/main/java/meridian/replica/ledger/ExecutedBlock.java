@@ -3,7 +3,7 @@ package meridian.replica.ledger;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Block;
-import meridian.protocol.chain.ChainHead;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.BlockResults;
@@ -15,14 +15,14 @@ import meridian.replica.membership.MembershipState;
 
 /// A block, its results, and what other loops need to know of the state after it. Immutable.
 ///
-/// @param heads each bank's chain head, by the bank's index
+/// @param banks each bank's state, by the bank's index
 /// @param operationCount all operations executed up to here
 /// @param batchCount all batches applied up to here
 /// @param supply the sum of all balances
 /// @param fundings all issues and redemptions up to here
 public record ExecutedBlock(
         ProvenBlock proven,
-        List<ChainHead> heads,
+        List<BankState> banks,
         MembershipState membership,
         long operationCount,
         long batchCount,

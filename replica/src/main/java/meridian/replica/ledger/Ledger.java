@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
@@ -173,8 +172,8 @@ public final class Ledger {
     }
 
     /// Each bank's chain head, by the bank's index.
-    public List<ChainHead> heads() {
-        return headsIn(settled.values());
+    public List<BankState> banks() {
+        return settled.values().rules().banks();
     }
 
     public BankState bank(int bank) {
@@ -285,7 +284,7 @@ public final class Ledger {
         State.Values values = state.values();
         var executed = new ExecutedBlock(
                 execution.prove(sealed, commit, history),
-                headsIn(values),
+                values.rules().banks(),
                 next,
                 values.operations(),
                 values.batches(),
@@ -303,10 +302,6 @@ public final class Ledger {
 
     private Hashed summarize(boolean isRooted) {
         return new Hashed(state.summarize(isRooted), state.banks().tree());
-    }
-
-    private static List<ChainHead> headsIn(State.Values values) {
-        return values.rules().banks().stream().map(BankState::head).toList();
     }
 
     private static void hashAccounts(State state, Parallel parallel) {

@@ -13,6 +13,7 @@ import meridian.protocol.message.Doubt;
 import meridian.replica.availability.AvailabilityGate;
 import meridian.replica.flow.InFlight;
 import meridian.replica.flow.Load;
+import meridian.replica.flow.LogShares;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
@@ -64,14 +65,15 @@ public final class Obligations {
 
     /// Times the leader and never a bank: it is blamed only for a batch that is next in its chain and that this
     /// node has handed over in person. Under congestion it owes each bank only its assured share, and has longer.
-    public Verdict claim(BatchPool pool, Chain chain, long nowNanos) {
+    /// It owes nothing to a bank that is near the end of its share of the log.
+    public Verdict claim(BatchPool pool, LogShares shares, Chain chain, long nowNanos) {
         boolean congested = load.isCongested(nowNanos);
         long timeoutNanos = timeouts.answerNanos(nowNanos);
         var relay = new ArrayList<Batch>();
         boolean withheld = false;
         for (int bank = 0; bank < chain.heads().byBank().size(); bank++) {
             ChainHead head = chain.heads().of(bank);
-            Pooled next = pool.next(bank, head);
+            Pooled next = shares.isOwedAfter(bank, head.sequence()) ? pool.next(bank, head) : null;
             Claim claim = claims.get(bank);
             if (next == null || (congested && !chain.inFlight().isClearlyAssured(next.batch()))) {
                 claims.remove(bank);

@@ -23,6 +23,7 @@ import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
 import meridian.protocol.message.MonitorMessage.Lateness;
 import meridian.protocol.proof.BatchProof;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.stage.Stage;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -70,7 +71,7 @@ final class EpochService {
 
     /// When each block that is with execution was handed to it, by height.
     private final NavigableMap<Long, Long> decidedNanos = new TreeMap<>();
-    private @Nullable Long keysChangedNanos;
+    private @Nullable Long termsChangedNanos;
     private long tickedNanos;
     private boolean hasUnreadProposal;
 
@@ -249,13 +250,15 @@ final class EpochService {
         Long sinceNanos = decidedNanos.get(commit.height());
         if (sinceNanos != null) node.load().executed(nowNanos - sinceNanos);
         decidedNanos.headMap(commit.height(), true).clear();
-        if (!standing.roster().banks().equals(tree.root().roster().banks())) keysChangedNanos = nowNanos;
+        Roster before = tree.root().roster();
+        if (!standing.roster().banks().equals(before.banks())
+                || !standing.roster().parameters().equals(before.parameters())) termsChangedNanos = nowNanos;
         consensus.executed(standing.asRoot(), block);
         heartbeats.executed(block);
         watch.executed(
                 block,
-                waste.bytes(keysChangedNanos != null
-                        && nowNanos - keysChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
+                waste.bytes(termsChangedNanos != null
+                        && nowNanos - termsChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
         tellReach(commit);
         if (hasDecided(commit)) {
             certifier.sign(commit, signed -> {

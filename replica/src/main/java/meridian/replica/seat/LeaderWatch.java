@@ -229,8 +229,8 @@ final class LeaderWatch {
                 : whole == null || whole.signature() == null ? turn.sinceNanos() : whole.proposedNanos();
         Heads heads = path.heads();
         var inFlight = new InFlight(heads.byBank().size(), tree.uncertified(newest.hash()));
-        var verdict =
-                turn.obligations().claim(node.batches(), new Obligations.Chain(heads, inFlight, asOfNanos), nowNanos);
+        var verdict = turn.obligations()
+                .claim(node.batches(), node.shares(), new Obligations.Chain(heads, inFlight, asOfNanos), nowNanos);
         verdict.relay().forEach(batch -> seat.send(turn.leader(), new RelayedBatch(batch)));
         return verdict.withheld();
     }

@@ -7,6 +7,7 @@ import java.util.Set;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Doubt;
 import meridian.replica.flow.Load;
+import meridian.replica.flow.LogShares;
 import meridian.replica.liveness.PeerHealth;
 import meridian.replica.liveness.Silence;
 import meridian.replica.liveness.Timeouts;
@@ -25,6 +26,7 @@ record NodeState(
         Timing timing,
         Arrivals arrivals,
         BatchPool batches,
+        LogShares shares,
         ActPool acts,
         Load load,
         Timeouts timeouts,
@@ -41,6 +43,7 @@ record NodeState(
                 timing,
                 arrivals,
                 new BatchPool(),
+                new LogShares(),
                 new ActPool(),
                 load,
                 new Timeouts(timing, load),

@@ -25,13 +25,11 @@ import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
-import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
-import meridian.replica.flow.LogShares;
 import meridian.replica.liveness.Waste;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
@@ -68,7 +66,6 @@ public final class Ordering implements Part {
     private final PresentedDesk presentedDesk;
     private final ResultFeed feed;
     private final NodeState node;
-    private final LogShares shares = new LogShares();
     private final Succession succession = new Succession();
     private @Nullable Standing standing;
     private @Nullable Certificate<Commit> certificate;
@@ -100,7 +97,7 @@ public final class Ordering implements Part {
         node = NodeState.of(settings.timing(), arrivals);
         batches = node.batches();
         checks = new BatchChecks(platform, domain, arrivals);
-        intake = new Intake(loop, batches, shares, checks, this::handle);
+        intake = new Intake(loop, batches, node.shares(), checks, this::handle);
         router = new Router(platform.network(), execution, forgeries, intake::mute);
         feed = new ResultFeed(platform.loop("results"), platform.network(), node.stopwatch());
         actDesk = new ActDesk(loop, platform.loop("acts"), node.acts(), execution);
@@ -178,11 +175,6 @@ public final class Ordering implements Part {
             follow(next);
             if (commit.endsEpoch()) reconsiderSeat();
         });
-    }
-
-    /// Counts a final block against its banks' shares of the log.
-    public void charge(Block block, Roster roster) {
-        shares.charge(block, roster);
     }
 
     /// A valid certificate.
@@ -290,6 +282,7 @@ public final class Ordering implements Part {
         boolean rosterChanged = standing == null || !standing.roster().equals(next.roster());
         standing = next;
         batches.ordered(new Heads(next.heads()));
+        node.shares().follow(next.banks(), next.roster(), next.commit().timeMillis());
         if (!rosterChanged) return;
         batches.retain(next::mayPay);
         intake.follow(next.roster());

@@ -63,7 +63,7 @@ final class Proposer {
         this.nextProposer = nextProposer;
         holdings = new Holdings(seat.committee(), seat.index());
         gate = new AvailabilityGate(timing, seat.committee().faults(), holdings);
-        selector = new FairSelector(node.batches());
+        selector = new FairSelector(node.batches(), node.shares());
     }
 
     void holds(int member, Holding holding) {

@@ -3,13 +3,18 @@ package meridian.replica.seat;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.consensus.Executed;
 import meridian.replica.pool.Heads;
 
 /// The ledger after a block, as far as ordering cares.
-public record Standing(Commit commit, List<ChainHead> heads, Roster roster) {
+public record Standing(Commit commit, List<BankState> banks, Roster roster) {
+    List<ChainHead> heads() {
+        return banks.stream().map(BankState::head).toList();
+    }
+
     long height() {
         return commit.height();
     }
@@ -19,6 +24,6 @@ public record Standing(Commit commit, List<ChainHead> heads, Roster roster) {
     }
 
     Executed asRoot() {
-        return new Executed(height(), commit.block(), commit.timeMillis(), new Heads(heads), roster);
+        return new Executed(height(), commit.block(), commit.timeMillis(), new Heads(heads()), roster);
     }
 }

@@ -24,11 +24,11 @@ class FairSelectorTest {
     void aSmallBankIsNeverBehindAFlood() {
         assertEquals(
                 List.of(trickle.getFirst(), flood.getFirst()),
-                new FairSelector(pool).select(heads, 1000, _ -> 0, (_, _) -> true));
+                new FairSelector(pool, new LogShares()).select(heads, 1000, _ -> 0, (_, _) -> true));
     }
 
     @Test
     void aFullWindowHoldsBackNoAssuredShare() {
-        assertEquals(trickle, new FairSelector(pool).select(heads, 0, _ -> 1000, (_, _) -> true));
+        assertEquals(trickle, new FairSelector(pool, new LogShares()).select(heads, 0, _ -> 1000, (_, _) -> true));
     }
 }

@@ -11,6 +11,7 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Doubt;
 import meridian.replica.flow.InFlight;
 import meridian.replica.flow.Load;
+import meridian.replica.flow.LogShares;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Batches;
 import meridian.replica.timing.Span;
@@ -78,6 +79,6 @@ class ObligationsTest {
     private Obligations.Verdict claim(int ordered, long millis) {
         var chain = new Obligations.Chain(
                 Batches.headsAfter(BANKS, batches.subList(0, ordered)), new InFlight(BANKS, List.of()), millis * MILLI);
-        return owed.claim(pool, chain, millis * MILLI);
+        return owed.claim(pool, new LogShares(), chain, millis * MILLI);
     }
 }

@@ -11,6 +11,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.BatchResult.Verdict;
 import meridian.protocol.wire.Bytes;
+import meridian.replica.membership.Consortium;
 import meridian.replica.pool.Batches;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,12 @@ class WasteTest {
     void aRevocationAlsoExcusesTheBatchesThatItCutsOff() {
         List<Batch> chain = Batches.chain(0, 2, 100);
         Block block = Block.of(1, 1, 1, Hash.ZERO, 0, chain, List.of());
-        Waste waste = Waste.of(block, List.of(result(Verdict.KEY_NOT_IN_FORCE), result(Verdict.NOT_AT_HEAD)), 0);
+        Waste waste = Waste.of(
+                block,
+                List.of(result(Verdict.KEY_NOT_IN_FORCE), result(Verdict.NOT_AT_HEAD)),
+                0,
+                List.of(),
+                Consortium.anyRoster());
 
         assertEquals(0, waste.bytes(true));
         assertEquals(block.sizeBytes(), waste.bytes(false));

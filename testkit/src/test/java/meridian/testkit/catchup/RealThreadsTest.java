@@ -203,7 +203,7 @@ class RealThreadsTest {
         public void executed(ExecutedBlock block) {
             if (block.commit().height() != heightOf(node) + 1)
                 failures.add(node + " skips or repeats " + block.commit());
-            if (node.equals("core-1")) head = block.heads().getFirst();
+            if (node.equals("core-1")) head = block.banks().getFirst().head();
             reached(block.commit());
         }
 

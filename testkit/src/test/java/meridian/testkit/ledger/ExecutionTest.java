@@ -76,8 +76,10 @@ class ExecutionTest {
     @Test
     void aBatchUnderAnotherBanksKeyOrOfNoBankPaysNothing() {
         byte[] packed = Operations.pack(0, List.of(pay(100)));
-        Batch stolen = Batch.after(bench.ledger().heads().getFirst(), bench.domain(), bench.payer(1), 0, packed, 1);
-        Batch nobodys = Batch.after(bench.ledger().heads().getFirst(), bench.domain(), bench.payer(0), 9999, packed, 1);
+        Batch stolen =
+                Batch.after(bench.ledger().banks().getFirst().head(), bench.domain(), bench.payer(1), 0, packed, 1);
+        Batch nobodys =
+                Batch.after(bench.ledger().banks().getFirst().head(), bench.domain(), bench.payer(0), 9999, packed, 1);
 
         ExecutedBlock executed = bench.execute(List.of(stolen, nobodys));
 

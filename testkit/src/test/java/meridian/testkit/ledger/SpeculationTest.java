@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
-import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -24,6 +23,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.ledger.ExecutedBlock;
@@ -226,7 +226,7 @@ class SpeculationTest {
         void compare() {
             assertEquals(plain.commit(), eager.commit());
             assertEquals(plain.summary(), eager.summary());
-            assertEquals(plain.heads(), eager.heads());
+            assertEquals(plain.banks(), eager.banks());
             assertEquals(plain.bound(), eager.bound());
             int bank = random.nextInt(BANKS);
             assertArrayEquals(
@@ -288,14 +288,14 @@ class SpeculationTest {
         /// A block that will never be final, on top of all that is executed. One of its batches is skipped.
         private Block rival(int operations) {
             var parent = ahead.isEmpty() ? plain.commit() : ahead.getLast().commit();
-            List<ChainHead> heads =
-                    ahead.isEmpty() ? plain.heads() : ahead.getLast().heads();
+            List<BankState> banks =
+                    ahead.isEmpty() ? plain.banks() : ahead.getLast().banks();
             long timeMs = parent.timeMillis() + (random.nextInt(10) == 0 ? 8 * 24 * 3_600_000L : random.nextInt(30));
             var batches = new ArrayList<Batch>();
             for (int bank = 0; bank < BANKS; bank++) {
                 var drawn = draw(rivalTraffic, bank, 1 + random.nextInt(operations), timeMs);
                 batches.add(Batch.after(
-                        heads.get(bank),
+                        banks.get(bank).head(),
                         bench.domain(),
                         bench.payer(bank),
                         bank,

@@ -4,7 +4,7 @@ import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.BankState.Usage;
 import meridian.protocol.roster.Parameter;
 
-/// What each bank may still add to every node's memory and work.
+/// What each bank may still add to every node's memory, work and log.
 final class Allowances {
     /// A check takes as long as a hundred transfers, and execution has one thread.
     private static final int CHECKS_AT_ONCE = 256;
@@ -36,7 +36,7 @@ final class Allowances {
         Usage used = state.usage();
         long total = law.get(Parameter.NEW_ACCOUNTS);
         if (used.accountsOpened() >= law.shareOf(total) || accountsOpened >= total) return false;
-        banks.set(bank, state.withUsage(new Usage(used.accountsOpened() + 1, used.checksRestoredMs())));
+        banks.set(bank, state.withUsage(new Usage(used.accountsOpened() + 1, used.checksRestoredMs(), used.log())));
         accountsOpened++;
         return true;
     }
@@ -46,7 +46,16 @@ final class Allowances {
         Usage used = state.usage();
         long owedMs = Math.max(0, used.checksRestoredMs() - law.timeMs()) + MILLIS_PER_CHECK;
         if (owedMs > CHECKS_AT_ONCE * MILLIS_PER_CHECK) return false;
-        banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), law.after(owedMs))));
+        banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), law.after(owedMs), used.log())));
         return true;
+    }
+
+    /// Only counts, since a batch that execution refused would be stored too. Ordering keeps the bound.
+    void countLogBytes(int bank, int bytes, Law law) {
+        if (law.isFirstVersion()) return;
+        BankState state = banks.get(bank);
+        Usage used = state.usage();
+        var log = used.log().plus(bytes, law.timeMs(), law.get(Parameter.BANK_BYTES_PER_DAY));
+        banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), used.checksRestoredMs(), log)));
     }
 }

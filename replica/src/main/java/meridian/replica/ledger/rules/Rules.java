@@ -88,6 +88,7 @@ public final class Rules {
 
     /// Applies a batch that is at the head of its bank's chain.
     public Outcomes apply(Batch batch, long[] hints, Law law) {
+        allowances.countLogBytes(batch.bank(), batch.sizeBytes(), law);
         long timeMs = law.timeMs();
         var outcomes = new byte[batch.count()];
         var operation = new OperationCursor(batch.bank(), batch.operations());

@@ -1,0 +1,149 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.Doubt;
+import meridian.protocol.message.Message;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.roster.Parameter;
+import meridian.protocol.vote.Vote;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Hands;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.RogueGateway;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+
+/// A bank's share of the log binds it whoever helps it, and gives it no hold on an honest leader.
+class LogShareTest {
+    private static final int SHARE_BYTES = 1 << 20;
+    private static final int BATCH_TRANSFERS = 1000;
+    private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
+
+    private final Consortium consortium = Simulation.withSeed(1)
+            .cores(4)
+            .banks(3)
+            .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, SHARE_BYTES)))
+            .start();
+    private final RogueGateway greedy = consortium.turnRogue(consortium.bank(2));
+    private final ChainHead start = consortium.chain().headOf(greedy.bank());
+    private ChainHead head = start;
+    private int batchBytes;
+
+    @Test
+    void aLeaderThatOrdersABanksBatchesBeyondItsShareIsLeft() {
+        SimNode liar = consortium.leader();
+        SimNode honest = consortium.voters().getFirst();
+        liar.corrupt(new HandLeader(ofMillis(20)) {
+            @Override
+            Proposal step(Proposal last, Hands hands) {
+                if (!liar.equals(consortium.leader())) return last;
+                Batch batch = nextBatch();
+                Plots.tellMembers(new RelayedBatch(batch), hands);
+                return proposeAfter(last, List.of(batch.hash()), List.of(), hands);
+            }
+        });
+
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(Map.of(Doubt.PADDING, 1L), Plots.viewChanges(honest));
+        assertStoredBelow(SHARE_BYTES + Batch.MAX_SIZE_BYTES + (512 << 10));
+    }
+
+    /// The leader hears of each finalization late, so its count of the share is always old.
+    @Test
+    void batchesThatALiarRelaysNeitherPassTheShareNorFrameAnyLeader() {
+        SimNode leader = consortium.leader();
+        consortium
+                .network()
+                .delay(envelope -> envelope.isTo(leader) && Plots.isVote(envelope, Vote.Kind.FINALIZE), ofMillis(50));
+        consortium.voters().getLast().corrupt(new Relayer(batches(40)));
+
+        consortium.runFor(ofSeconds(7));
+
+        assertStoredBelow(SHARE_BYTES + batchBytes);
+        assertEquals(1, consortium.view());
+        Plots.assertServes(consortium);
+    }
+
+    @Test
+    void aShareStaysUsedUpWhenEveryMemberRestarts() {
+        List<Batch> batches = batches(30);
+        offer(batches);
+        long stored = storedBytes();
+
+        consortium.members().forEach(SimNode::kill);
+        consortium.startAll();
+        Plots.assertServes(consortium);
+        offer(batches);
+
+        assertEquals(stored, storedBytes());
+        assertStoredBelow(SHARE_BYTES + batchBytes);
+    }
+
+    private void offer(List<Batch> batches) {
+        for (int round = 0; round < 2; round++) {
+            consortium.runFor(ofMillis(200));
+            batches.forEach(batch -> greedy.submit(batch, consortium.members()));
+            consortium.runFor(ofSeconds(1));
+        }
+    }
+
+    private void assertStoredBelow(long bytes) {
+        assertTrue(storedBytes() >= SHARE_BYTES - batchBytes && storedBytes() < bytes, storedBytes() + " bytes");
+    }
+
+    private long storedBytes() {
+        return (consortium.chain().headOf(greedy.bank()).sequence() - start.sequence()) * batchBytes;
+    }
+
+    private List<Batch> batches(int count) {
+        return Stream.generate(this::nextBatch).limit(count).toList();
+    }
+
+    /// Its transfers are large, and cheap to decline.
+    private Batch nextBatch() {
+        var account = new AccountId(greedy.bank(), 1);
+        var transfer = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, LONG_REFERENCE, false);
+        Batch batch = greedy.sign(head, Collections.nCopies(BATCH_TRANSFERS, transfer));
+        head = requireNonNull(head.after(batch));
+        batchBytes = batch.sizeBytes();
+        return batch;
+    }
+
+    /// Votes as it should, and hands these to every member again and again.
+    private static final class Relayer implements Adversary {
+        private final List<Batch> batches;
+        private boolean hasBegun;
+
+        Relayer(List<Batch> batches) {
+            this.batches = batches;
+        }
+
+        @Override
+        public void outgoing(Peer to, Message message, Hands hands) {
+            hands.send(to, message);
+            if (hasBegun) return;
+            hasBegun = true;
+            hands.every(
+                    ofSeconds(1), () -> batches.forEach(batch -> Plots.tellMembers(new RelayedBatch(batch), hands)));
+        }
+    }
+}
