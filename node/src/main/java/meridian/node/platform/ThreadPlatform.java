@@ -72,6 +72,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }

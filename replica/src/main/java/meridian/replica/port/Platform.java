@@ -24,7 +24,7 @@ public interface Platform {
 
     /// The most that its heap may grow to.
     default long heapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return Long.MAX_VALUE;
     }
 
     /// Unpredictable in production, so fit for keys and nonces; seeded in the simulator.

@@ -27,6 +27,11 @@ record Rerouted(Platform platform, Network network) implements Platform {
     }
 
     @Override
+    public long heapBytes() {
+        return platform.heapBytes();
+    }
+
+    @Override
     public RandomGenerator random() {
         return platform.random();
     }

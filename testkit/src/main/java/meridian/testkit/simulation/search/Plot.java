@@ -1,6 +1,7 @@
 package meridian.testkit.simulation.search;
 
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.search.fork.ForkRun;
@@ -34,7 +35,14 @@ public enum Plot {
             }
             case FORKS -> {
                 var run = new ForkRun(seed);
-                yield explaining(seed, run.consortium(), run::play);
+                yield explaining(
+                        seed,
+                        run.consortium(),
+                        () -> new Counts(Map.of(
+                                Counts.Measure.SLOWEST_FORK_PROOFS_MS,
+                                        run.play().toMillis(),
+                                Counts.Measure.FINGERPRINT,
+                                        run.consortium().network().fingerprint())));
             }
             case OUTAGE -> {
                 var run = new OutageRun(seed);

@@ -3,7 +3,6 @@ package meridian.testkit.simulation.search.fork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -20,8 +19,6 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
-import meridian.testkit.simulation.search.Counts;
-import meridian.testkit.simulation.search.Counts.Measure;
 
 /// A plot in which three or four of seven members give two banks conflicting certificates, at least one of them early.
 /// The
@@ -70,7 +67,8 @@ public final class ForkRun {
         return consortium;
     }
 
-    public Counts play() {
+    /// Returns how long the proofs and the halts took, once evidence could pass.
+    public Duration play() {
         var overheard = new Overheard();
         consortium.network().tap(overheard);
         consortium.startAll();
@@ -97,11 +95,7 @@ public final class ForkRun {
         Duration began = consortium.now();
         awaitProofs(began.plus(PROVED_WITHIN));
         awaitGatewaysHalt(began.plus(PROVED_WITHIN));
-        return new Counts(Map.of(
-                Measure.SLOWEST_FORK_PROOFS_MS,
-                consortium.now().minus(began).toMillis(),
-                Measure.FINGERPRINT,
-                consortium.network().fingerprint()));
+        return consortium.now().minus(began);
     }
 
     private Scene cast(Overheard overheard) {
