@@ -43,6 +43,8 @@ final class Catalogue implements SealedHeights {
 
     Catalogue(Disk disk) {
         this.disk = disk;
+        // A killed process may have left a page that a power loss can take back, and older copies go on its word.
+        disk.sync();
         for (String name : disk.list()) {
             if (!name.matches("[0-7][0-9a-f]{15}\\" + SUFFIX)) continue;
             long page = HexFormat.fromHexDigitsToLong(name, 0, 16);

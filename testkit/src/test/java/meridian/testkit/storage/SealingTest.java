@@ -60,17 +60,9 @@ class SealingTest {
         for (int changes = 0; wasCut; changes++) {
             var node = new Released(original.genesis, original.volume.copy(), original.records);
             ObjectStore store = new SimBucket(dice.fork()).clientOf(null);
-            node.volume.interruptAfter(changes, () -> {
-                throw new SimProcess.Death();
-            });
-            try {
-                node.open(store).run(3);
-                wasCut = false;
-                node.volume.interruptAfter(Integer.MAX_VALUE, () -> {});
-            } catch (SimProcess.Death _) {
-                if (changes % 2 == 0) node.volume.losePower();
-                else node.volume.loseAllUnsynced();
-            }
+            wasCut = diesAfter(changes, node, store);
+            if (wasCut && changes % 2 == 0) node.volume.losePower();
+            else if (wasCut) node.volume.loseAllUnsynced();
             ArchiveRig next = node.open(store);
             next.assertHolds(node.records);
             next.run(3).assertHolds(node.records);
@@ -79,6 +71,54 @@ class SealingTest {
             assertEquals(
                     List.of(),
                     node.files("sealed").stream().filter(SealingTest::isSegment).toList());
+        }
+    }
+
+    /// A killed process leaves names that the next life can read, and that a power loss can still take back. The worst
+    /// one keeps the deletion of a segment's file, and nothing else.
+    @Test
+    void nothingIsLostIfThePowerFailsSoonAfterAKill() throws IOException {
+        Released original = released(RELEASE);
+        boolean wasKilled = true;
+        for (int changes = 0; wasKilled; changes++) {
+            var node = new Released(original.genesis, original.volume.copy(), original.records);
+            ObjectStore store = new SimBucket(dice.fork()).clientOf(null);
+            wasKilled = diesAfter(changes, node, store);
+            runUntilASegmentIsDeleted(node, store);
+            node.volume.disk().folder("sealed").sync();
+            node.volume.loseAllUnsynced();
+
+            node.open(store).assertHolds(node.records);
+        }
+    }
+
+    private static void runUntilASegmentIsDeleted(Released node, ObjectStore store) {
+        List<String> segments =
+                node.files("sealed").stream().filter(SealingTest::isSegment).toList();
+        node.volume.interruptAfter(0, new Runnable() {
+            @Override
+            public void run() {
+                if (!node.files("sealed").containsAll(segments)) throw new SimProcess.Death();
+                node.volume.interruptAfter(0, this);
+            }
+        });
+        dies(node, store);
+    }
+
+    private static boolean diesAfter(int changes, Released node, ObjectStore store) {
+        node.volume.interruptAfter(changes, () -> {
+            throw new SimProcess.Death();
+        });
+        return dies(node, store);
+    }
+
+    private static boolean dies(Released node, ObjectStore store) {
+        try {
+            node.open(store).run(3);
+            node.volume.interruptAfter(Integer.MAX_VALUE, () -> {});
+            return false;
+        } catch (SimProcess.Death _) {
+            return true;
         }
     }
 
