@@ -118,6 +118,10 @@ final class Floor {
         highestReturned = Math.max(highestReturned, height);
     }
 
+    boolean holdsEarlyAbove(long height) {
+        return highestEarly > height;
+    }
+
     /// The height of the highest early certificate that is held, or 0.
     void heldEarly(long height) {
         highestEarly = height;

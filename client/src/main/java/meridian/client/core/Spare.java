@@ -29,6 +29,7 @@ final class Spare {
     private final Loop loop;
     private final Certificates certificates;
     private final Nodes nodes;
+    private final Floor floor;
     private final Fitness fitness;
     private final Tenure tenure;
     private final Runnable readHead;
@@ -63,6 +64,7 @@ final class Spare {
         this.loop = environment.loop();
         this.certificates = certificates;
         this.nodes = nodes;
+        this.floor = floor;
         this.fitness = fitness;
         this.tenure = tenure;
         this.readHead = readHead;
@@ -228,8 +230,10 @@ final class Spare {
         tenure.writes().callers().waiting().forEach(this::answerAlone);
     }
 
+    /// An earlier life's early certificate says that it paid ids which the index lacks, but not which.
     private void answerAlone(Submission submission) {
-        tenure.writes().answerWithoutWriter(submission, forwards.mayBeKnownToWriter(submission));
+        boolean hasUnknownIds = floor.holdsEarlyAbove(tenure.chain().marker().height());
+        tenure.writes().answerWithoutWriter(submission, hasUnknownIds || forwards.mayBeKnownToWriter(submission));
     }
 
     private boolean takeOverIfFailed() {

@@ -24,6 +24,7 @@ import meridian.protocol.vote.ResultCertificate;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.network.Envelope;
 import meridian.testkit.simulation.network.Interference;
@@ -117,6 +118,25 @@ class EarlyAnswersTest {
         stall.end();
 
         assertEquals(replayOf(first, Basis.COMMIT), await(again));
+    }
+
+    @Test
+    void aSpareThatAnsweredEarlyInAnEarlierLifeDoesNotRefuseThatId() {
+        SimGateway spare = alice.bank().addSpare();
+        consortium.runFor(ofSeconds(1));
+        gateway.kill();
+        await(spare.submit(transferOf(1), null, Await.COMMIT, ofSeconds(5)));
+        consortium.runFor(ofMillis(500));
+        withholdCommits(envelope -> !(envelope.message() instanceof ClientMessage.Reply));
+        assertTrue(await(spare.submit(transfer, null, Await.FIRST, ofSeconds(3))).isApplied());
+        consortium.members().subList(0, 3).forEach(SimNode::kill);
+        spare.kill();
+        spare.start();
+        consortium.runFor(ofSeconds(3));
+
+        Answer again = await(spare.submit(transfer, null, Await.FIRST, ofSeconds(1)));
+
+        assertEquals(Status.PENDING, again.status());
     }
 
     @Test
