@@ -109,8 +109,18 @@ class FailoverTest {
     void theSpareServesWithinAMomentAndKeepsTheBankWhenTheWriterReturns(Failure failure) {
         // Voted OUTCOMEs have left within 15 ms, and would still reach a writer that is then cut off.
         bank.waitFor(Await.COMMIT);
+        failOver(failure, ofMillis(15));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soItDoesForACallerWhoTakesEarlyAnswers(Failure failure) {
+        failOver(failure, ofMillis(5));
+    }
+
+    private void failOver(Failure failure, Duration afterPaying) {
         Payment inFlight = alice.pay(bob, 1);
-        consortium.runFor(ofMillis(15));
+        consortium.runFor(afterPaying);
         Runnable cure = fail(writer, failure);
 
         inFlight.retryAt(spare);

@@ -37,6 +37,7 @@ import meridian.protocol.operation.Operations;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
+import meridian.protocol.proof.BatchProof;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -152,9 +153,10 @@ class HostileInputTest {
         var dice = consortium.newDice();
         consortium.network().alter(sent -> {
             Message real = sent.message();
-            Message misplaced = misplace(
-                    real,
-                    earlier.put(real instanceof Reply reply ? reply.finding().getClass() : real.getClass(), real));
+            Class<?> kind = real instanceof Reply reply ? reply.finding().getClass() : real.getClass();
+            Message misplaced = misplace(real, earlier.get(kind));
+            // Most statements come without results, and would leave nothing to misplace.
+            if (!(real instanceof Executed executed && resultsIn(executed).isEmpty())) earlier.put(kind, real);
             if (misplaced.equals(real) || dice.chance(0.5)) return List.of(real);
             moved.add(real.getClass().getSimpleName());
             return List.of(misplaced, real);
@@ -177,8 +179,9 @@ class HostileInputTest {
                     bank.awaitRead(gateway -> gateway.balance(account, 0)).account());
         }
         consortium.awaitCaughtUp(standby);
+        for (int i = 0; i < 5; i++) assertServes(consortium);
 
-        assertTrue(moved.contains("Reply"), moved::toString);
+        assertTrue(moved.containsAll(List.of("Reply", "Executed")), moved::toString);
     }
 
     @Test
@@ -219,14 +222,20 @@ class HostileInputTest {
         return switch (real) {
             case Reply now
             when earlier instanceof Reply then -> new Reply(now.id(), then.handovers(), then.anchor(), then.finding());
-            case Executed now
+            case Executed(var pushes)
             when earlier instanceof Executed then ->
-                new Executed(
-                        now.pushes().getFirst().signed(),
-                        then.pushes().getFirst().batches());
+                new Executed(pushes.stream()
+                        .map(push -> new Executed.Push(push.signed(), resultsIn(then)))
+                        .toList());
             case Chunk now when earlier instanceof Chunk then -> new Chunk(now.height(), now.index(), then.content());
             default -> real;
         };
+    }
+
+    private static List<BatchProof> resultsIn(Executed executed) {
+        return executed.pushes().stream()
+                .flatMap(push -> push.batches().stream())
+                .toList();
     }
 
     private static boolean carriesLooseVotes(Envelope sent) {
