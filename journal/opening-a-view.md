@@ -29,7 +29,8 @@ a bare quorum may have one base. If one member's clock is behind that block's ti
 | The word of 2f others | Survives one slow clock in a bare quorum, but not two |
 | **The word of f+1, by their tips or their heartbeats' clocks** | Chosen |
 
-The price: f liars and one honest clock that is fast can now take ledger time to that clock, where it took f+1 fast clocks. And a stall remains if exactly f
+The price: f liars and one honest clock that is fast could take ledger time to that clock, where it took f+1 fast clocks. The [review](early-certificates-review.md#the-code)
+showed that on a healthy network, so it now takes 2f until f+1 views have failed. And a stall remains if exactly f
 members of a bare quorum have a tip that all other f+1 find to be in the future. To those, it looks just like two liars and two honest members that are slow to answer.
 
 ## Choosing among the NULLIFYs

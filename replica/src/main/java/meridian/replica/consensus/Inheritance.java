@@ -40,17 +40,20 @@ final class Inheritance {
             return link.header.descent().opening() == null
                     && (fits || supporters.size() > committee.faults())
                     && (Voter.isTimely(link, parentTimeMillis, around.wallMillis())
-                            || isTimelyForAnHonestMember(link, supporters));
+                            || isTimelyForOthers(link, supporters, opening));
         });
     }
 
-    /// Every opening may have this base. So a member whose own clock is slow takes the word of f+1 others, by their
-    /// tips or their clocks, or a bare quorum could never open a view.
-    private boolean isTimelyForAnHonestMember(Link link, Set<Integer> supporters) {
+    /// Every opening may have this base. So a member whose own clock is slow takes the word of others, by their tips or
+    /// their clocks, or a bare quorum could never open a view. Ledger time never comes back, so it takes 2f of them.
+    /// Only once an honest opener's view has failed too are f+1 enough, which may be the liars and one fast clock.
+    private boolean isTimelyForOthers(Link link, Set<Integer> supporters, Opening opening) {
         long leastMillis = link.header.timeMillis() - Limits.CLOCK_LEAD_MILLIS;
-        return IntStream.range(0, committee.size())
-                        .filter(seat -> supporters.contains(seat) || around.hasClockPassed(seat, leastMillis))
-                        .count()
-                > committee.faults();
+        long vouching = IntStream.range(0, committee.size())
+                .filter(seat -> supporters.contains(seat) || around.hasClockPassed(seat, leastMillis))
+                .count();
+        int faults = committee.faults();
+        boolean isStuck = opening.view() - opening.anchor().view() > faults;
+        return vouching > faults && (isStuck || vouching >= 2L * faults);
     }
 }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.BlockHeader;
@@ -33,6 +34,8 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.network.Interference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A view keeps every block that may have a certificate, and opens whatever tips liars name. Seat 0 leads the first
 /// view, and seat 1 opens the second.
@@ -63,11 +66,14 @@ class OpeningsTest {
     }
 
     /// Every opening has that base, and its time is a day ahead of a member that every quorum needs.
-    @Test
-    void aSlowClockInABareQuorumAcceptsABaseThatOthersFindTimely() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSlowClockInABareQuorumAcceptsABaseThatOthersFindTimely(int slowClocks) {
         Interference lost = loseAllVotes();
-        members.get(3).setClockError(ofDays(-1));
-        consortium.network().drop(sent -> sent.isFrom(members.get(3)) && sent.isTo(members.getFirst()));
+        for (SimNode slow : members.subList(3, 3 + slowClocks)) {
+            slow.setClockError(ofDays(-1));
+            consortium.network().drop(sent -> sent.isFrom(slow) && sent.isTo(members.getFirst()));
+        }
         BlockHeader voted = nextBlock();
         members.getFirst().kill();
         members.getLast().kill();
@@ -93,10 +99,34 @@ class OpeningsTest {
         assertTrue(opening.votes().stream().noneMatch(vote -> vote.seat() == 0));
     }
 
-    /// The liars and three others end the view, and the last two hear only that it has ended.
     @Test
     void aBaseThatLiarsKeepToThemselvesCostsNoView() {
-        var withholder = new Withholder();
+        var withholder = new Withholder(Duration.ZERO);
+        endTheFirstViewWith(withholder);
+
+        assertServes(consortium);
+        assertNotNull(withholder.trail);
+        assertEquals(2, consortium.view());
+        assertTrue(openingOfTheSecondView().votes().stream().anyMatch(vote -> vote.seat() == 4 || vote.seat() == 5));
+    }
+
+    /// Ledger time never comes back, so every deadline would pass and every hold expire.
+    @Test
+    void liarsAndOneFastClockCannotTakeLedgerTimeAhead() {
+        members.get(3).setClockError(ofDays(2));
+        consortium.runFor(ofMillis(100));
+        long beforeMillis = proposed.getLast().timeMillis();
+        var withholder = new Withholder(ofDays(1));
+        endTheFirstViewWith(withholder);
+
+        assertServes(consortium);
+        assertNotNull(withholder.trail);
+        long afterMillis = consortium.chain().commitAt(consortium.height()).timeMillis();
+        assertTrue(afterMillis - beforeMillis < 60_000, afterMillis - beforeMillis + " ms have passed");
+    }
+
+    /// The liars and three others end the view, and the last two hear only that it has ended.
+    private void endTheFirstViewWith(Withholder withholder) {
         members.getFirst().corrupt(withholder);
         members.getLast().corrupt(new Accomplice(withholder));
         consortium
@@ -109,11 +139,6 @@ class OpeningsTest {
                 .spreadDoubt(Plots.toAnyOf(members.subList(4, 6)).negate());
         consortium.await("another view", () -> consortium.view() > 1);
         doubts.end();
-
-        assertServes(consortium);
-        assertNotNull(withholder.trail);
-        assertEquals(2, consortium.view());
-        assertTrue(openingOfTheSecondView().votes().stream().anyMatch(vote -> vote.seat() == 4 || vote.seat() == 5));
     }
 
     /// No bank hears of the block either, or it would show its certificate to the members.
@@ -152,22 +177,31 @@ class OpeningsTest {
                 .opening());
     }
 
-    /// As the leader, it signs one block more than it sends, and names that as its tip.
+    /// As the leader, it signs one block more than it sends, and names that as its tip. One that is ahead of the
+    /// time it does send, with its NULLIFY, since the members' clocks withhold that one.
     private final class Withholder implements Adversary {
+        private final Duration ahead;
+        private @Nullable Proposal shown;
         private @Nullable Trail trail;
         private @Nullable Nullified lie;
+
+        Withholder(Duration ahead) {
+            this.ahead = ahead;
+        }
 
         @Override
         public void outgoing(Peer to, Message message, Hands hands) {
             if (message instanceof Nullified truth && lie == null) {
                 BlockHeader last = proposed.getLast();
-                BlockHeader hidden = ChainEnd.at(last).child(last.timeMillis(), List.of(), List.of());
-                trail = (truth.trail() == null ? Trail.from(last) : truth.trail())
-                        .with(hidden, hands.propose(truth.vote(), hidden).signature());
+                BlockHeader hidden = ChainEnd.at(last).child(last.timeMillis() + ahead.toMillis(), List.of(), List.of());
+                Proposal proposal = hands.propose(truth.vote(), hidden);
+                if (ahead.isPositive()) shown = proposal;
+                trail = (truth.trail() == null ? Trail.from(last) : truth.trail()).with(hidden, proposal.signature());
                 Nullify said = truth.vote().statement();
                 var lying = new Nullify(said.epoch(), said.view(), said.lock(), trail.tip());
                 lie = new Nullified(hands.sign(truth.vote(), lying), truth.lock(), trail);
             }
+            if (message instanceof Nullified && shown != null) hands.send(to, shown);
             hands.send(to, message instanceof Nullified ? requireNonNull(lie) : message);
         }
     }
