@@ -29,11 +29,12 @@ public final class Owed {
     private final Map<Result, Set<String>> signers = new LinkedHashMap<>();
     private final Set<String> lost = new HashSet<>();
 
-    /// Counts what honest machines send from now on.
+    /// Counts what is sent from now on. A liar's real signature makes a certificate as well as any other.
     public Owed(Consortium consortium) {
         this.consortium = consortium;
         consortium.network().tap((machine, message) -> {
-            if (consortium.checker().trusts(machine)) message.statements().forEach(this::count);
+            boolean isHonest = consortium.checker().trusts(machine);
+            message.statements().forEach(signed -> count(signed, isHonest));
         });
     }
 
@@ -75,11 +76,12 @@ public final class Owed {
         return keepsAll;
     }
 
-    private void count(Signed<?> signed) {
+    private void count(Signed<?> signed, boolean isFromHonest) {
         Committee newest = consortium.committee();
         committees.putIfAbsent(newest.epoch(), newest);
         Committee committee = committees.get(signed.statement().epoch());
-        if (committee != null && signed.statement() instanceof Result result)
+        if (committee == null || !(signed.statement() instanceof Result result)) return;
+        if (isFromHonest || signed.isValid(consortium.domain(), committee))
             signers.computeIfAbsent(result, _ -> new HashSet<>())
                     .add(committee.member(signed.seat()).name());
     }

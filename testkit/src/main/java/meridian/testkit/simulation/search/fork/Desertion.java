@@ -20,11 +20,13 @@ import meridian.testkit.simulation.network.Interference;
 final class Desertion {
     private final Scene scene;
 
+    private final Reach second;
     private final Set<Long> viewsDoubted = new HashSet<>();
     private final Set<Long> viewsLeft = new HashSet<>();
 
-    Desertion(Scene scene) {
+    Desertion(Scene scene, Reach second) {
         this.scene = scene;
+        this.second = second;
     }
 
     void play() {
@@ -46,7 +48,7 @@ final class Desertion {
 
         var opening = new ArrayList<>(honest);
         opening.remove(2);
-        var deserters = new Side(scene, puppets, opening, scene.high(), Reach.COMMIT);
+        var deserters = new Side(scene, puppets, opening, scene.high(), second);
         deserters.listen(message -> {
             if (message instanceof Nullified nullified) leaveWith(nullified, deserters, root, puppets);
             if (message instanceof ConsensusMessage.Heartbeat beat && beat.suspects() && viewsDoubted.add(beat.view()))

@@ -43,9 +43,10 @@ public final class ForkRun {
             scene -> new Split(scene, Reach.COMMIT, Reach.LOCKED).play(),
             scene -> new Split(scene, Reach.LOCKED, Reach.COMMIT).play(),
             scene -> new Split(scene, Reach.LOCKED, Reach.LOCKED).play(),
-            scene -> new Desertion(scene).play(),
+            scene -> new Desertion(scene, Reach.COMMIT).play(),
             scene -> new Rollback(scene, Reach.LOCKED, Reach.LOCKED, false).play(),
-            scene -> new Rollback(scene, Reach.VOTED, Reach.LOCKED, false).play());
+            scene -> new Rollback(scene, Reach.VOTED, Reach.LOCKED, false).play(),
+            scene -> new Desertion(scene, Reach.LOCKED).play());
 
     private final long seed;
     private final Dice dice;
