@@ -44,9 +44,10 @@ final class Inheritance {
         });
     }
 
-    /// Every opening may have this base. So a member whose own clock is slow takes the word of others, by their tips or
-    /// their clocks, or a bare quorum could never open a view. Ledger time never comes back, so it takes 2f of them.
-    /// Only once an honest opener's view has failed too are f+1 enough, which may be the liars and one fast clock.
+    /// Every opening may have this base. So a member whose own clock is slow takes the word of others, by their
+    /// tips or their clocks, or a bare quorum could never open a view. Ledger time never comes back, so it takes
+    /// 2f of them. Only once an honest opener's view has failed too are f+1 enough, who may be the liars and one
+    /// fast clock.
     private boolean isTimelyForOthers(Link link, Set<Integer> supporters, Opening opening) {
         long leastMillis = link.header.timeMillis() - Limits.CLOCK_LEAD_MILLIS;
         long vouching = IntStream.range(0, committee.size())
