@@ -128,7 +128,8 @@ class EarlyAnswersTest {
         await(spare.submit(transferOf(1), null, Await.COMMIT, ofSeconds(5)));
         consortium.runFor(ofMillis(500));
         withholdCommits(envelope -> !(envelope.message() instanceof ClientMessage.Reply));
-        assertTrue(await(spare.submit(transfer, null, Await.FIRST, ofSeconds(3))).isApplied());
+        assertTrue(
+                await(spare.submit(transfer, null, Await.FIRST, ofSeconds(3))).isApplied());
         consortium.members().subList(0, 3).forEach(SimNode::kill);
         spare.kill();
         spare.start();

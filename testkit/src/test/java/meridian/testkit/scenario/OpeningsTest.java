@@ -193,7 +193,8 @@ class OpeningsTest {
         public void outgoing(Peer to, Message message, Hands hands) {
             if (message instanceof Nullified truth && lie == null) {
                 BlockHeader last = proposed.getLast();
-                BlockHeader hidden = ChainEnd.at(last).child(last.timeMillis() + ahead.toMillis(), List.of(), List.of());
+                BlockHeader hidden =
+                        ChainEnd.at(last).child(last.timeMillis() + ahead.toMillis(), List.of(), List.of());
                 Proposal proposal = hands.propose(truth.vote(), hidden);
                 if (ahead.isPositive()) shown = proposal;
                 trail = (truth.trail() == null ? Trail.from(last) : truth.trail()).with(hidden, proposal.signature());
