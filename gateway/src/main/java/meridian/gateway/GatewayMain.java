@@ -1,5 +1,8 @@
 package meridian.gateway;
 
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import meridian.transport.process.StartupException;
 import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
@@ -8,6 +11,11 @@ import meridian.transport.process.Fatal;
 
 /// Runs a gateway until it is killed, or until one of its banks cannot go on.
 public final class GatewayMain {
+    private static final System.Logger LOG = System.getLogger(GatewayMain.class.getName());
+
+    /// The optimising compiler takes a method after 15,000 calls at most.
+    private static final int REHEARSED_CALLS = 20_000;
+
     private GatewayMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -16,6 +24,16 @@ public final class GatewayMain {
             JsonLog.install(settings.name());
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
+            Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(process));
         });
+    }
+
+    private static void rehearse(GatewayProcess process) {
+        try {
+            int served = process.rehearseWhenIdle(REHEARSED_CALLS);
+            if (served > 0) LOG.log(Level.INFO, "rehearsed {0,number,#} calls", served);
+        } catch (IOException | InterruptedException | StartupException e) {
+            LOG.log(Level.WARNING, "could not rehearse, so a takeover may be slower: " + e);
+        }
     }
 }

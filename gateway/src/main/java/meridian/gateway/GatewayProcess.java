@@ -3,6 +3,14 @@ package meridian.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.System.Logger.Level;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import meridian.client.GatewayState;
+import meridian.client.GatewayStatus;
+import meridian.gateway.access.Scope;
+import meridian.gateway.api.Rehearsal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -48,10 +56,13 @@ public final class GatewayProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(GatewayProcess.class.getName());
     private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 120 << 20, 16_384, 120_000);
     private static final int BANKS_OPENED_AT_ONCE = 8;
+    private static final Duration IDLE_POLL = Duration.ofMillis(500);
 
     private final Resources resources = new Resources();
     private final Map<String, Tenant> tenants = new LinkedHashMap<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    private Optional<Rehearsal> rehearsal = Optional.empty();
 
     private GatewayProcess() {}
 
@@ -107,6 +118,10 @@ public final class GatewayProcess implements AutoCloseable {
             for (Grant grant : bank.grants()) byToken.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
         });
         api.serve(byToken);
+        rehearsal = byToken.values().stream()
+                .filter(caller -> caller.grant().scopes().contains(Scope.PAY))
+                .findFirst()
+                .map(payer -> new Rehearsal(threads, payer));
         LOG.log(
                 Level.INFO,
                 "serving " + tenants.keySet() + " on " + settings.http().listen());
@@ -177,6 +192,24 @@ public final class GatewayProcess implements AutoCloseable {
                 known.roster(),
                 known.handovers(),
                 backups);
+    }
+
+    /// Waits until every bank here is another gateway's spare on a running ledger, so that nobody waits for this process,
+    /// and then holds a [Rehearsal]. Returns how many calls that served. Real calls end it, since they do its work.
+    public int rehearseWhenIdle(int calls) throws IOException, InterruptedException {
+        while (rehearsal.isPresent() && !isIdle()) {
+            if (statuses().anyMatch(status -> status.state() == GatewayState.WRITING)) return 0;
+            Thread.sleep(IDLE_POLL);
+        }
+        return rehearsal.isEmpty() ? 0 : rehearsal.get().run(calls, this::isIdle);
+    }
+
+    private boolean isIdle() {
+        return statuses().allMatch(status -> status.state() == GatewayState.SPARE && status.quorum());
+    }
+
+    private Stream<GatewayStatus> statuses() {
+        return tenants.values().stream().map(tenant -> tenant.gateway().status());
     }
 
     public List<String> banks() {

@@ -39,7 +39,7 @@ public final class Api {
     /// `loopback` says whether only this machine can call. `banks` names each token's bank, to whose share of the
     /// server its requests are charged.
     public Api(boolean loopback, Metrics metrics, Map<Token, String> banks) {
-        routes = new Routes(banks);
+        this(banks);
         TransferRoutes.addTo(this);
         AccountRoutes.addTo(this);
         LedgerRoutes.addTo(this);
@@ -49,6 +49,18 @@ public final class Api {
         IsoRoutes.addTo(this);
         ContinuityRoutes.addTo(this);
         OperatorRoutes.addTo(this, loopback, metrics);
+    }
+
+    private Api(Map<Token, String> banks) {
+        routes = new Routes(banks);
+    }
+
+    /// For a [Rehearsal]: one route, which submits nothing.
+    static Api rehearsing(Token token, Caller caller) {
+        var api = new Api(Map.of(token, caller.tenant().name()));
+        api.add("POST", "/v1/transfers", List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes::rehearse);
+        api.serve(Map.of(token, caller));
+        return api;
     }
 
     public Routes routes() {

@@ -55,6 +55,15 @@ final class Outcomes {
         return call -> submit(call, Orders.read(call.request().body(), form, call.vocabulary()));
     }
 
+    /// Reads transfers and answers as [#submitting] does, with nothing in between: see [Rehearsal].
+    static CompletionStage<Response> rehearse(Call call) {
+        var _ = call.writeTimeout();
+        var _ = call.await();
+        Orders orders = Orders.read(call.request().body(), OrderForm.TRANSFER, call.vocabulary());
+        return CompletableFuture.completedFuture(new Rehearsal.Applied(orders.valid().count()))
+                .thenComposeAsync(answers -> new Outcomes(call, orders, answers, false).response(), call.request().thread());
+    }
+
     static CompletionStage<Response> submit(Call call, Orders orders) {
         return submit(call, orders, _ -> {});
     }

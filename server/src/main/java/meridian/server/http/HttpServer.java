@@ -8,6 +8,9 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.Executor;
 import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
@@ -36,18 +39,31 @@ public final class HttpServer implements AutoCloseable {
     }
 
     HttpServer(IoThreads threads, HttpSettings settings, HttpLimits limits, Routes routes, long openFiles) {
-        ServerIdentity identity = settings.identity();
+        this(threads, settings.identity(), Addresses.resolve(settings.listen()), limits, routes, openFiles);
+    }
+
+    private HttpServer(IoThreads threads, @Nullable ServerIdentity identity, InetSocketAddress address, HttpLimits limits, Routes routes, long openFiles) {
         this.ssl = identity == null ? null : identity.context();
         this.routes = routes;
         this.limits = limits;
         this.shares = new Shares(limits, routes.parties(), openFiles);
         this.lobby = new Lobby(shares);
         this.handshakes = Shares.threads("http-handshakes", shares.lobbySeats());
-        this.listener = threads.listen(Addresses.resolve(settings.listen()), this::accept);
+        this.listener = threads.listen(address, this::accept);
         // Linux then holds a new connection for up to a second until it speaks, so a caller that is slow to begin
         // does not use up its time in the lobby.
         listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
         listener.pipeline().addFirst(lobby);
+    }
+
+    /// A server for this process's own use, on any free port and without TLS.
+    public static HttpServer onLoopback(IoThreads threads, HttpLimits limits, Routes routes) {
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        return new HttpServer(threads, null, address, limits, routes, Shares.openFileLimit());
+    }
+
+    public SocketAddress address() {
+        return listener.localAddress();
     }
 
     private void accept(Channel channel) {

@@ -42,7 +42,7 @@ public record Token(Hash hash) {
         return new HttpError(401, "unauthorized", "send a known token as 'Authorization: Bearer TOKEN'");
     }
 
-    static Token of(String secret) {
+    public static Token of(String secret) {
         return new Token(Hash.at(Sha256.digest().digest(secret.getBytes(UTF_8)), 0));
     }
 }

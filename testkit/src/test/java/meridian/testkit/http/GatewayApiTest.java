@@ -13,6 +13,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
+import java.time.Duration;
+import meridian.client.ClientSettings;
+import meridian.client.GatewayState;
+import meridian.gateway.GatewayProcess;
+import meridian.gateway.GatewaySettings;
+import meridian.gateway.GatewaySettings.HostedBank;
+import meridian.server.http.HttpSettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.Receipt;
@@ -52,6 +59,10 @@ class GatewayApiTest {
         return ledger.asBank("B01", path + (path.contains("?") ? "&" : "?") + "timeout_ms=60000", null);
     }
 
+    private static long chainBatches() throws Exception {
+        return ledger.asBank("B01", "/v1/status", null).json().required("chain_batches").longValue();
+    }
+
     private static String balanceOf(String account) throws Exception {
         return get("/v1/accounts/" + account).field("balance");
     }
@@ -75,6 +86,27 @@ class GatewayApiTest {
                 .value()
                 .operation()
                 .id();
+    }
+
+    @Test
+    void aSpareRehearsesWithoutPayingOrTakingOver(@TempDir Path data) throws Exception {
+        ledger.awaitServing(GATEWAY);
+        var writer = GatewaySettings.read(ledger.settingsOf(GATEWAY));
+        var bank = writer.banks().getFirst();
+        var settings = new GatewaySettings(
+                "spare",
+                writer.genesis(),
+                data,
+                new HttpSettings(ledger.freeAddress(), null),
+                List.of(new HostedBank(
+                        bank.bank(), bank.paymentKey(), bank.gatewayKey(), bank.tokenFile(), bank.tokens(), true)),
+                Duration.ZERO);
+        try (var spare = GatewayProcess.start(settings, data, ClientSettings.DEFAULT)) {
+            long batches = chainBatches();
+            SmallLedger.await("a whole rehearsal", () -> spare.rehearseWhenIdle(80) == 80);
+            assertEquals(GatewayState.SPARE, spare.gateway(bank.bank()).status().state());
+            assertEquals(batches, chainBatches());
+        }
     }
 
     @Test

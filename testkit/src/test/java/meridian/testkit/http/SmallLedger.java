@@ -136,7 +136,7 @@ final class SmallLedger implements AutoCloseable {
         Files.write(settingsOf(GATEWAY), settings.toJson());
     }
 
-    private Address freeAddress() {
+    Address freeAddress() {
         return new Address("127.0.0.1", nextPort++);
     }
 
