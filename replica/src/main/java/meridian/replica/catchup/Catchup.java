@@ -100,6 +100,7 @@ public final class Catchup implements Part {
         transfer = new StateTransfer(context, fetcher);
         blockServer = new BlockServer(context);
         snapshotServer = new SnapshotServer(context);
+        follower.loadOnDemand();
         follower.listen(new PipelineEvents(loop, fetcher));
     }
 
@@ -183,7 +184,11 @@ public final class Catchup implements Part {
     }
 
     private boolean isRecent(FollowerStatus status) {
-        return Math.abs(loop.wallMillis() - status.certifiedTimeMillis()) < FRESH.toMillis();
+        return isRecent(status.certifiedTimeMillis());
+    }
+
+    private boolean isRecent(long ledgerMillis) {
+        return Math.abs(loop.wallMillis() - ledgerMillis) < FRESH.toMillis();
     }
 
     private void tick() {
@@ -254,6 +259,7 @@ public final class Catchup implements Part {
             sources.shunned().forLie(from, e);
             return;
         }
+        if (!follower.status().isFollowing() && isRecent(fetcher.target().timeMillis())) follower.ledgerRuns();
         sources.offered(from, offer.height());
         countConfirmations();
         fetcher.onOffer(from, offer.height());

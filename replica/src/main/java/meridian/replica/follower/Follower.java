@@ -53,6 +53,7 @@ public final class Follower implements Part {
     private final SnapshotStore snapshots;
     private final Pipeline pipeline;
     private final Recovery recovery;
+    private final FirstLoad firstLoad;
     private volatile boolean defersSnapshots;
 
     /// The height of a snapshot that waits to be loaded. The blocks that wait ahead of it are passed over.
@@ -83,11 +84,22 @@ public final class Follower implements Part {
             OpeningBalances balances = opening.get();
             return balances == null ? null : Ledger.open(genesis, scheme, balances, Parallel.of(platform));
         });
+        firstLoad = new FirstLoad(this, () -> recovery.begin(null));
     }
 
     /// Call before [#start].
     public void listen(FollowerListener listener) {
         listeners.add(listener);
+    }
+
+    /// Lets a standby put off loading its state until [#ledgerRuns]: see [FirstLoad]. Call before [#start].
+    public void loadOnDemand() {
+        firstLoad.allowWaiting();
+    }
+
+    /// A peer has shown a recent certificate.
+    public void ledgerRuns() {
+        blocks.loop().post(firstLoad::begin);
     }
 
     @Override
@@ -96,7 +108,7 @@ public final class Follower implements Part {
         blocks.loop().post(() -> {
             archive.open(epochs());
             learn(blocks.epochs());
-            recovery.begin(null);
+            firstLoad.opened();
         });
     }
 
@@ -274,6 +286,7 @@ public final class Follower implements Part {
         EpochChain before = epochs.getAndUpdate(known -> chain.epoch() > known.epoch() ? chain : known);
         if (chain.epoch() <= before.epoch()) return;
         withBlocks(store -> store.learn(chain));
+        blocks.loop().post(firstLoad::learntHandover);
         execute(pipeline::takeKnownHandover);
     }
 

@@ -1,0 +1,48 @@
+package meridian.replica.follower;
+
+import java.time.Duration;
+import meridian.protocol.committee.Committee;
+
+/// When a starting node loads its state. A standby has no use for it while the ledger stands still, and after an outage
+/// the member that shares its host wants the CPU and the disk. So it loads once the ledger runs, or once it learns
+/// that it has a seat. On the storage loop.
+final class FirstLoad {
+    /// A ledger that stays down must still be readable.
+    private static final Duration LATEST = Duration.ofSeconds(5);
+
+    private final Follower follower;
+    private final Runnable load;
+    private boolean mayWait;
+    private boolean hasBegun;
+
+    FirstLoad(Follower follower, Runnable load) {
+        this.follower = follower;
+        this.load = load;
+    }
+
+    /// Before the node starts. Without this it loads at once, as one must that has no peers to hear from.
+    void allowWaiting() {
+        mayWait = true;
+    }
+
+    /// The block log is open.
+    void opened() {
+        boolean isNew = follower.blocks().holdings().newest() == null;
+        if (!mayWait || isNew || follower.audits() || hasSeat()) begin();
+        else follower.blocks().loop().after(LATEST, this::begin);
+    }
+
+    void learntHandover() {
+        if (hasSeat()) begin();
+    }
+
+    void begin() {
+        if (hasBegun) return;
+        hasBegun = true;
+        load.run();
+    }
+
+    private boolean hasSeat() {
+        return follower.epochs().current().seatOf(follower.name()) != Committee.NO_SEAT;
+    }
+}
