@@ -30,10 +30,11 @@ public final class NodeMain {
                 return read.withData(data);
             });
             JsonLog.install(settings.name());
-            VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
-            var _ = NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop);
+            var process = NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop);
+            // Its code keeps the optimising compiler busy for seconds, which loading and replay need first.
+            var _ = process.restored().thenRun(VectorHashing::start);
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
         });
     }

@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import meridian.replica.follower.FollowerListener;
+import meridian.replica.follower.Restored;
 import java.util.function.Consumer;
 import meridian.node.http.Access;
 import meridian.node.http.NodeApi;
@@ -44,6 +47,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final HttpLimits LIMITS = new HttpLimits(4 << 20, 16 << 20, 256, 60_000);
 
     private final Resources resources = new Resources();
+    private final CompletableFuture<Void> restored = new CompletableFuture<>();
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
@@ -61,6 +65,11 @@ public final class NodeProcess implements AutoCloseable {
         var process = new NodeProcess(settings, genesis);
         process.resources.closeIfFails(() -> process.open(ports, onStop));
         return process;
+    }
+
+    /// Completes when it first has its state.
+    CompletableFuture<Void> restored() {
+        return restored;
     }
 
     private void open(Ports ports, Consumer<String> onStop) {
@@ -87,6 +96,12 @@ public final class NodeProcess implements AutoCloseable {
         replica.follower().listen(label);
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
+        replica.follower().listen(new FollowerListener() {
+            @Override
+            public void restored(Restored state) {
+                restored.complete(null);
+            }
+        });
         replica.start();
         network.start(ports.wrap(monitor.observing(replica)));
 
