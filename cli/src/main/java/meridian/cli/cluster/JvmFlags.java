@@ -62,7 +62,9 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
             "-XX:+PerfDisableSharedMem",
             "-XX:+UseCompactObjectHeaders",
             // Netty would set up the flight recorder at every start, for events about its buffers.
-            "-Dio.netty.jfr.enabled=false");
+            "-Dio.netty.jfr.enabled=false",
+            // Its sampled stack traces are 1% of the threads that banks wait for.
+            "-Dio.netty.leakDetection.level=disabled");
 
     List<String> list() {
         var flags = new ArrayList<>(COMMON);
