@@ -42,8 +42,10 @@ public final class Main {
 
     /// Runs one command in this JVM and returns its exit code.
     public static int run(String... args) {
+        // First, since a command may begin to load what it needs beside the rest of this.
+        List<Subcommand> subcommands = subcommandsFor(args).stream().map(ServiceLoader.Provider::get).toList();
         var commands = new CommandLine(new Main());
-        subcommandsFor(args).forEach(provider -> commands.addSubcommand(provider.get()));
+        subcommands.forEach(commands::addSubcommand);
         try {
             return commands.setCaseInsensitiveEnumValuesAllowed(true)
                     .setExpandAtFiles(false)

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.Loop;
@@ -29,14 +30,17 @@ public final class HeapLabel implements FollowerListener {
 
     /// What a data folder's node needs, which for a new one follows from the genesis.
     public static long neededMebibytes(Path data, Genesis genesis) {
-        long founding = StateBound.of(genesis).heapMebibytes();
-        if (!Files.isDirectory(data)) return founding;
+        return labelled(data).orElseGet(() -> StateBound.of(genesis).heapMebibytes());
+    }
+
+    /// Empty until the node has executed a block.
+    public static OptionalLong labelled(Path data) {
+        if (!Files.isDirectory(data)) return OptionalLong.empty();
         try (Stream<Path> files = Files.list(data)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(HeapLabel::isLabel)
                     .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
-                    .max()
-                    .orElse(founding);
+                    .max();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

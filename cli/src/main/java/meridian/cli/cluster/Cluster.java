@@ -32,6 +32,11 @@ public record Cluster(Path dir, ClusterFile file) {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
 
+    /// Does the slow half of a JVM's first [#open], which needs no file.
+    static void prepareToOpen() {
+        var _ = JSON.readerFor(ClusterFile.class);
+    }
+
     public static boolean existsIn(Path dir) {
         return Files.exists(dir.resolve(ClusterFile.NAME));
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
@@ -31,7 +32,7 @@ final class JavaCommand {
 
     static List<String> inForeground(Cluster cluster, Entry process) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
-        long needed = HeapLabel.neededMebibytes(cluster.dataOf(process), cluster.genesis());
+        long needed = neededMebibytes(cluster, process);
         var flags = new JvmFlags(process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours);
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
@@ -47,6 +48,14 @@ final class JavaCommand {
         words.add(isGateway ? GATEWAY_MAIN : isDrill ? DRILL_MAIN : NODE_MAIN);
         words.add(cluster.settingsOf(process).toString());
         return words;
+    }
+
+    /// A restart waits for this, so the genesis is read only for a node that has never run.
+    private static long neededMebibytes(Cluster cluster, Entry process) throws IOException {
+        if (process.kind() == ProcessKind.GATEWAY) return 0;
+        Path data = cluster.dataOf(process);
+        OptionalLong labelled = HeapLabel.labelled(data);
+        return labelled.isPresent() ? labelled.getAsLong() : HeapLabel.neededMebibytes(data, cluster.genesis());
     }
 
     /// A JVM with the product's class path.

@@ -8,7 +8,16 @@ public record Machine(int cores, long memoryMebibytes) {
     private static final double STARVING_PROCESSES_PER_CORE = 2.5;
     private static final int ROOMY_CORES_PER_PROCESS = 4;
 
+    /// Asking takes a cold JVM a twentieth of a second, and reads a dozen files each time.
+    private static final class Current {
+        static final Machine MACHINE = measure();
+    }
+
     public static Machine current() {
+        return Current.MACHINE;
+    }
+
+    private static Machine measure() {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         return new Machine(Runtime.getRuntime().availableProcessors(), system.getTotalMemorySize() >> 20);
     }
