@@ -43,7 +43,8 @@ public final class Main {
     /// Runs one command in this JVM and returns its exit code.
     public static int run(String... args) {
         // First, since a command may begin to load what it needs beside the rest of this.
-        List<Subcommand> subcommands = subcommandsFor(args).stream().map(ServiceLoader.Provider::get).toList();
+        List<Subcommand> subcommands =
+                subcommandsFor(args).stream().map(ServiceLoader.Provider::get).toList();
         var commands = new CommandLine(new Main());
         subcommands.forEach(commands::addSubcommand);
         try {

@@ -2,12 +2,12 @@ package meridian.gateway;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import meridian.transport.process.StartupException;
 import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
 import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
+import meridian.transport.process.StartupException;
 
 /// Runs a gateway until it is killed, or until one of its banks cannot go on.
 public final class GatewayMain {

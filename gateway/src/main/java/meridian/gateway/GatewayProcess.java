@@ -2,25 +2,23 @@ package meridian.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import java.lang.System.Logger.Level;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.stream.Stream;
-import meridian.client.GatewayState;
-import meridian.client.GatewayStatus;
-import meridian.gateway.access.Scope;
-import meridian.gateway.api.Rehearsal;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import meridian.client.ClientSettings;
+import meridian.client.GatewayState;
+import meridian.client.GatewayStatus;
 import meridian.client.core.Gateway;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
@@ -28,8 +26,10 @@ import meridian.client.host.HostedGateway;
 import meridian.client.store.BackupSettings;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
+import meridian.gateway.access.Scope;
 import meridian.gateway.api.Api;
 import meridian.gateway.api.Caller;
+import meridian.gateway.api.Rehearsal;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
@@ -194,7 +194,8 @@ public final class GatewayProcess implements AutoCloseable {
                 backups);
     }
 
-    /// Waits until every bank here is another gateway's spare on a running ledger, so that nobody waits for this process,
+    /// Waits until every bank here is another gateway's spare on a running ledger, so that nobody waits for this
+    /// process,
     /// and then holds a [Rehearsal]. Returns how many calls that served. Real calls end it, since they do its work.
     public int rehearseWhenIdle(int calls) throws IOException, InterruptedException {
         while (rehearsal.isPresent() && !isIdle()) {

@@ -60,8 +60,11 @@ final class Outcomes {
         var _ = call.writeTimeout();
         var _ = call.await();
         Orders orders = Orders.read(call.request().body(), OrderForm.TRANSFER, call.vocabulary());
-        return CompletableFuture.completedFuture(new Rehearsal.Applied(orders.valid().count()))
-                .thenComposeAsync(answers -> new Outcomes(call, orders, answers, false).response(), call.request().thread());
+        return CompletableFuture.completedFuture(
+                        new Rehearsal.Applied(orders.valid().count()))
+                .thenComposeAsync(
+                        answers -> new Outcomes(call, orders, answers, false).response(),
+                        call.request().thread());
     }
 
     static CompletionStage<Response> submit(Call call, Orders orders) {

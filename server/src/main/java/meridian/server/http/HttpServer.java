@@ -42,7 +42,13 @@ public final class HttpServer implements AutoCloseable {
         this(threads, settings.identity(), Addresses.resolve(settings.listen()), limits, routes, openFiles);
     }
 
-    private HttpServer(IoThreads threads, @Nullable ServerIdentity identity, InetSocketAddress address, HttpLimits limits, Routes routes, long openFiles) {
+    private HttpServer(
+            IoThreads threads,
+            @Nullable ServerIdentity identity,
+            InetSocketAddress address,
+            HttpLimits limits,
+            Routes routes,
+            long openFiles) {
         this.ssl = identity == null ? null : identity.context();
         this.routes = routes;
         this.limits = limits;

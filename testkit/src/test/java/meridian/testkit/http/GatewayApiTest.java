@@ -9,20 +9,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
-import java.time.Duration;
 import meridian.client.ClientSettings;
 import meridian.client.GatewayState;
 import meridian.gateway.GatewayProcess;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
-import meridian.server.http.HttpSettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.Receipt;
+import meridian.server.http.HttpSettings;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,7 +60,10 @@ class GatewayApiTest {
     }
 
     private static long chainBatches() throws Exception {
-        return ledger.asBank("B01", "/v1/status", null).json().required("chain_batches").longValue();
+        return ledger.asBank("B01", "/v1/status", null)
+                .json()
+                .required("chain_batches")
+                .longValue();
     }
 
     private static String balanceOf(String account) throws Exception {

@@ -55,7 +55,9 @@ class StandbyStartTest {
         standby.start();
         SimNode leaver = consortium.members().getLast();
         leaver.kill();
-        consortium.within(ofSeconds(90)).await("a seat", () -> consortium.members().contains(standby));
+        consortium
+                .within(ofSeconds(90))
+                .await("a seat", () -> consortium.members().contains(standby));
         consortium.runFor(ofSeconds(1));
         stopAllForAWhile();
         standby.restore(beforeTheSwap);
