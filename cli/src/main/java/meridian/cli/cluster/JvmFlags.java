@@ -125,6 +125,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 "-Xms96m",
                 maxHeap(usualMebibytes * 2 + 1024),
                 NO_OPTIMISING_COMPILER,
+                "-Dmeridian.nativeDigest=true",
                 "-XX:ActiveProcessorCount=1");
     }
 

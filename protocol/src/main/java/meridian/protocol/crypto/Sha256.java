@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /// The JDK's SHA-256, which is the fastest on short input.
 public final class Sha256 {
+    /// Only the optimising compiler uses the processor's SHA instructions. The launcher sets this for a JVM that has
+    /// none, which then hashes several times faster. Any other would be slower: see `journal/cheap-start.md`.
+    private static final boolean IS_NATIVE = Boolean.getBoolean("meridian.nativeDigest");
+
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::newDigest);
 
     private static final ThreadLocal<BulkHasher> ONE_BY_ONE = ThreadLocal.withInitial(BulkHasher.OneByOne::new);
@@ -51,7 +55,7 @@ public final class Sha256 {
 
     public static MessageDigest newDigest() {
         try {
-            return MessageDigest.getInstance("SHA-256");
+            return IS_NATIVE ? MessageDigest.getInstance("SHA-256", NativeCrypto.provider()) : MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }
