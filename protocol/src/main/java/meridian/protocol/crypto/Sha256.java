@@ -55,7 +55,9 @@ public final class Sha256 {
 
     public static MessageDigest newDigest() {
         try {
-            return IS_NATIVE ? MessageDigest.getInstance("SHA-256", NativeCrypto.provider()) : MessageDigest.getInstance("SHA-256");
+            return IS_NATIVE
+                    ? MessageDigest.getInstance("SHA-256", NativeCrypto.provider())
+                    : MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

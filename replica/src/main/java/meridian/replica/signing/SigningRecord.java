@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -16,6 +15,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Statement;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.port.Disk;
@@ -42,6 +42,9 @@ public final class SigningRecord {
     private static final int GROUND = 5;
 
     private record Kept(BlockHeader header, long position) {}
+
+    /// The entry of a block or a header.
+    private record Unread(Bytes entry, long position) {}
 
     private final Signer signer;
     private final RecordLog log;
@@ -122,47 +125,48 @@ public final class SigningRecord {
         return null;
     }
 
+    /// Blocks are decoded last. That hashes them, and later marks show nearly all of them to have been released.
     private boolean replay() {
+        var unread = new ArrayDeque<Unread>();
+        boolean isWhole;
         try {
-            log.replay(log.start(), this::recover);
-            return neededPosition >= 0;
+            log.replay(log.start(), (position, entry) -> recover(position, entry, unread));
+            isWhole = neededPosition >= 0;
         } catch (DamagedLogException _) {
-            return false;
+            isWhole = false;
         }
+        unread.forEach(this::recover);
+        return isWhole;
     }
 
-    private void recover(long position, byte[] entry) {
+    private void recover(long position, byte[] entry, Deque<Unread> unread) {
         var in = new Reader(entry);
         int kind = in.u8();
         switch (kind) {
             case MARKS_V1, MARKS_V2 -> {
                 if (!PublicKey.read(in).equals(signer.key())) return;
-                if (kind == MARKS_V2) forgetBefore(in.u64());
+                if (kind == MARKS_V2) forgetBefore(in.u64(), unread);
                 marks = in.whole(kind == MARKS_V1 ? Marks::readVersionOne : Marks::read);
                 neededPosition = Math.min(position, groundsPosition);
             }
-            case BLOCK -> {
-                Block block = in.whole(Block::read);
-                recovered.add(block);
-                recover(position, block.header(), true);
-            }
-            case HEADER -> recover(position, in.whole(BlockHeader::read), false);
+            case BLOCK, HEADER -> unread.add(new Unread(new Bytes(entry), position));
             case GROUND -> note(in.whole(Certificate::readAny), position);
             default -> throw new IllegalStateException("the signing record is from a newer version");
         }
     }
 
-    private void recover(long position, BlockHeader header, boolean withBatches) {
-        kept.add(new Kept(header, position));
-        contents.add(header, withBatches);
+    private void recover(Unread held) {
+        var in = new Reader(held.entry().array());
+        Block block = in.u8() == BLOCK ? in.whole(Block::read) : null;
+        BlockHeader header = block == null ? in.whole(BlockHeader::read) : block.header();
+        if (block != null) recovered.add(block);
+        kept.add(new Kept(header, held.position()));
+        contents.add(header, block != null);
     }
 
     /// An earlier life had released these, and only their segment was still there.
-    private void forgetBefore(long position) {
-        while (!kept.isEmpty() && kept.getFirst().position() < position) {
-            Hash block = kept.removeFirst().header().hash();
-            if (kept.stream().noneMatch(later -> later.header().hash().equals(block))) contents.remove(block);
-        }
+    private static void forgetBefore(long position, Deque<Unread> unread) {
+        while (!unread.isEmpty() && unread.getFirst().position() < position) unread.removeFirst();
     }
 
     Grounds grounds() {
