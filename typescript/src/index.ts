@@ -13,5 +13,5 @@ export type { Balance } from "./proof/balance.js";
 export { type EarlyCertificate, verifyEarlyCertificate } from "./proof/early.js";
 export type { Misbehaviour } from "./proof/misbehaviour.js";
 export type { Receipt } from "./proof/receipt.js";
-export { verify } from "./proof/verify.js";
+export { Verifier, verify } from "./proof/verify.js";
 export { Unproven } from "./wire/unproven.js";

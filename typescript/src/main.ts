@@ -2,18 +2,20 @@
 import { readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { stringify } from "lossless-json";
-import { parseGenesis, verify } from "./index.js";
+import { parseGenesis, Verifier } from "./index.js";
 
-const USAGE = "usage: meridian-verify FILE --genesis GENESIS";
+const USAGE = "usage: meridian-verify FILE --genesis GENESIS [--epochs EPOCHS]";
 
 function run(): string {
-  const options = { genesis: { type: "string" }, help: { type: "boolean" } } as const;
+  const options = { genesis: { type: "string" }, epochs: { type: "string" }, help: { type: "boolean" } } as const;
   const { values, positionals } = parseArgs({ options, allowPositionals: true });
   if (values.help) return `${USAGE}\nChecks a receipt, balance proof or misbehaviour proof, and prints what it proves.`;
   const [file, ...others] = positionals;
   if (!file || others.length > 0 || !values.genesis) throw new Error(USAGE);
   const genesis = parseGenesis(readFileSync(values.genesis, "utf8"));
-  const proven = verify(readFileSync(file, "utf8"), genesis);
+  const verifier = new Verifier(genesis);
+  if (values.epochs) verifier.follow(readFileSync(values.epochs, "utf8"));
+  const proven = verifier.verify(readFileSync(file, "utf8"));
   return `${stringify({ ledger: genesis.hash.toString("hex"), ...proven }, null, 2)}`;
 }
 

@@ -1,7 +1,9 @@
 import { stringify } from "lossless-json";
 import { z } from "zod";
+import { Epochs } from "../ledger/epochs.js";
 import type { Genesis } from "../ledger/genesis.js";
 import { type Balance, verifyBalance } from "../proof/balance.js";
+import { selfContained } from "../proof/file.js";
 import { type Receipt, verifyReceipt } from "../proof/receipt.js";
 import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
@@ -99,6 +101,7 @@ export class Gateway {
   readonly #options: GatewayOptions;
   readonly #addresses: Addresses;
   readonly #floor: Floor;
+  readonly #epochs: Epochs;
   readonly #attempts = new Attempts();
   /** Unproven, and so no floor for other banks. */
   #toldHeight = 0n;
@@ -107,6 +110,7 @@ export class Gateway {
     this.#options = options;
     this.#addresses = new Addresses([options.url].flat());
     this.#floor = floorOf(options.genesis);
+    this.#epochs = new Epochs(options.genesis);
     this.#saw(options.minHeight ?? 0n);
   }
 
@@ -119,7 +123,7 @@ export class Gateway {
   /** Sends transfers, which apply in order, and returns an outcome for each, proven by the COMMIT certificate. */
   async pay(transfers: readonly Transfer[]): Promise<(ProvenReceipt | Uncertified)[]> {
     const ids = transfers.map(({ id }) => `${id}`);
-    const answer = await this.#call("POST", "transfers", { receipts: "true" }, transfers, ids);
+    const answer = await this.#call("POST", "transfers", this.#knowing({ receipts: "true" }), transfers, ids);
     const answers = shaped(z.array(z.unknown()).length(transfers.length), answer);
     const outcomes = [];
     for (const [position, transfer] of transfers.entries()) {
@@ -148,22 +152,25 @@ export class Gateway {
   /** Returns the id's earlier outcome, or a certified `cancelled`. */
   async cancel(id: string): Promise<ProvenReceipt | Uncertified> {
     const path = `transfers/${encodeURIComponent(id)}/cancel`;
-    return this.#ofAllAttempts(id, await this.#outcome(id, await this.#call("POST", path, { receipts: "true" })));
+    return this.#ofAllAttempts(
+      id,
+      await this.#outcome(id, await this.#call("POST", path, this.#knowing({ receipts: "true" }))),
+    );
   }
 
   /** An id with no outcome throws the `GatewayError` `unknown_id`. Only `cancel` proves that it will never pay. */
   async receipt(id: string): Promise<ProvenReceipt> {
     const path = `transfers/${encodeURIComponent(id)}/receipt`;
-    return this.#proven(id, await this.#call("GET", path, { min_height: `${this.height}` }));
+    return this.#proven(id, await this.#call("GET", path, this.#knowing({ min_height: `${this.height}` })));
   }
 
   /** The account at a height no lower than any that this client had seen when the call began. */
   async balance(account: string): Promise<Balance & { file: string }> {
     const floor = this.height;
-    const query = { proof: "true", min_height: `${floor}` };
+    const query = this.#knowing({ proof: "true", min_height: `${floor}` });
     const answer = await this.#call("GET", `accounts/${encodeURIComponent(account)}`, query);
     const { proof } = shaped(z.object({ proof: z.unknown() }), answer);
-    const balance = verifyBalance(proof, this.#options.genesis);
+    const balance = verifyBalance(proof, this.#options.genesis, this.#epochs);
     check(balance.account === plainAccount(account), `the proof is for ${balance.account}`);
     check(balance.height >= floor, `the proof is for height ${balance.height}, below ${floor}`);
     return this.#accept(balance, proof);
@@ -185,8 +192,8 @@ export class Gateway {
   }
 
   async #receiptAt({ height, index }: Position): Promise<ProvenReceipt> {
-    const json = await this.#call("GET", `feed/${height}/${index}/receipt`, {});
-    return this.#accept(verifyReceipt(json, this.#options.genesis), json);
+    const json = await this.#call("GET", `feed/${height}/${index}/receipt`, this.#knowing({}));
+    return this.#accept(verifyReceipt(json, this.#options.genesis, this.#epochs), json);
   }
 
   async #outcome(id: string, answer: unknown): Promise<ProvenReceipt | Uncertified> {
@@ -201,7 +208,7 @@ export class Gateway {
   }
 
   #proven(id: string, json: unknown): ProvenReceipt {
-    const receipt = verifyReceipt(json, this.#options.genesis);
+    const receipt = verifyReceipt(json, this.#options.genesis, this.#epochs);
     const isOwn = receipt.id === id.toLowerCase() && receipt.bank === this.#options.bank;
     check(isOwn, `the receipt is for ${receipt.id} of ${receipt.bank}`);
     this.#attempts.certified(id);
@@ -214,7 +221,19 @@ export class Gateway {
 
   #accept<T extends { height: bigint }>(proven: T, json: unknown): T & { file: string } {
     this.#saw(proven.height);
-    return { ...proven, file: `${stringify(json, null, 2)}\n` };
+    const epochs = this.#epochs;
+    return {
+      ...proven,
+      // Made when it is read, since it repeats every handover.
+      get file() {
+        return `${stringify(selfContained(json, epochs), null, 2)}\n`;
+      },
+    };
+  }
+
+  /** Asks for only the handovers that this client has not checked. */
+  #knowing(query: Query): Query {
+    return { ...query, known_epoch: `${this.#epochs.epoch}` };
   }
 
   /** `paying` are the ids that the call may pay. */

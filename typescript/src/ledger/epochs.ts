@@ -4,16 +4,49 @@ import { type Certificate, type Commit, type Committee, checkQuorum, readCertifi
 import type { Genesis } from "./genesis.js";
 import { checkRestart, readRestart } from "./restart.js";
 
+interface Handover {
+  end: Commit;
+  checkSigned(): void;
+}
+
 /** The committees that a chain of handovers proves, from the founding one on. */
 export class Epochs {
   readonly #ledger: Buffer;
   readonly #ended = new Map<bigint, { committee: Committee; end: Commit }>();
+  readonly #handovers: Buffer[] = [];
+  readonly #first: bigint;
   #current: Committee;
 
-  constructor(genesis: Genesis, handovers: readonly Buffer[]) {
+  constructor(genesis: Genesis, handovers: readonly Buffer[] = []) {
     this.#ledger = genesis.hash;
     this.#current = genesis.committee;
-    for (const handover of handovers) Reader.whole(handover, (r) => this.#follow(r));
+    this.#first = genesis.committee.epoch;
+    this.follow(handovers);
+  }
+
+  /** The newest epoch whose committee has been checked. */
+  get epoch(): bigint {
+    return this.#current.epoch;
+  }
+
+  /** Takes handovers in order. One that ends an epoch which has ended here must agree, and is not checked again. */
+  follow(handovers: readonly Buffer[]): void {
+    for (const encoded of handovers) {
+      const { end, checkSigned } = Reader.whole(encoded, (r) => this.#read(r));
+      const known = this.#ended.get(end.epoch)?.end;
+      if (known) {
+        check(known.encoded.equals(end.encoded), `epoch ${end.epoch} ended with another commit`);
+        continue;
+      }
+      checkSigned();
+      this.#advance(end);
+      this.#handovers.push(encoded);
+    }
+  }
+
+  /** What leads from the genesis to an epoch, as far as it is known. */
+  handoversTo(epoch: bigint): Buffer[] {
+    return this.#handovers.slice(0, Number(epoch - this.#first));
   }
 
   committeeOf(epoch: bigint): Committee {
@@ -44,10 +77,13 @@ export class Epochs {
     checkQuorum(certificate, committee, this.#ledger);
   }
 
-  #follow(r: Reader): void {
+  #read(r: Reader): Handover {
     const tag = r.u8();
     check(tag === 1 || tag === 2, `unknown kind of handover ${tag}`);
-    const end = tag === 1 ? this.#certifiedEnd(r) : this.#orderedEnd(r);
+    return tag === 1 ? this.#certifiedEnd(r) : this.#orderedEnd(r);
+  }
+
+  #advance(end: Commit): void {
     const committee = this.#current;
     check(end.epoch === committee.epoch && end.height >= committee.firstHeight, "a handover is out of order");
     check(end.next?.epoch === end.epoch + 1n, "a handover does not name the next epoch");
@@ -56,18 +92,19 @@ export class Epochs {
     this.#current = end.next;
   }
 
-  #certifiedEnd(r: Reader): Commit {
+  #certifiedEnd(r: Reader): Handover {
     const certificate = readCertificate(r);
-    this.checkCertificate(certificate);
-    return certificate.commit;
+    return { end: certificate.commit, checkSigned: () => this.checkCertificate(certificate) };
   }
 
-  #orderedEnd(r: Reader): Commit {
+  #orderedEnd(r: Reader): Handover {
     const restart = readRestart(r);
     const end = restart.order.ends[r.u8()];
     check(end, "a restart has no such step");
-    this.checkCertificate(restart.certificate);
-    checkRestart(restart, this.#ledger);
-    return end;
+    const checkSigned = () => {
+      this.checkCertificate(restart.certificate);
+      checkRestart(restart, this.#ledger);
+    };
+    return { end, checkSigned };
   }
 }

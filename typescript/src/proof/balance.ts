@@ -1,3 +1,4 @@
+import type { Epochs } from "../ledger/epochs.js";
 import type { Genesis } from "../ledger/genesis.js";
 import { readAccount } from "../ledger/operation.js";
 import { type Account, Spelling } from "../ledger/spelling.js";
@@ -33,8 +34,8 @@ const readAccountProof = (r: Reader) => ({
   summary: readStateSummary(r),
 });
 
-export function verifyBalance(json: unknown, genesis: Genesis): Balance {
-  const { commit, proof: encoded, claims } = openCertified(json, genesis);
+export function verifyBalance(json: unknown, genesis: Genesis, epochs: Epochs): Balance {
+  const { commit, proof: encoded, claims } = openCertified(json, genesis, epochs);
   const proof = Reader.whole(encoded, readAccountProof);
   checkState(proof.summary, commit);
   const spelling = new Spelling(genesis, proof.summary.bankNames, shaped(bankNamesSchema, claims.banks));

@@ -23,20 +23,38 @@ const certifiedSchema = fileSchema.extend({
 
 export const bankNamesSchema = z.array(z.string()).optional();
 
-export function epochsOf(file: { ledger: Buffer; handovers: Buffer[] }, genesis: Genesis): Epochs {
+export function epochsOf(
+  file: { ledger: Buffer; handovers: Buffer[] },
+  genesis: Genesis,
+  epochs = new Epochs(genesis),
+): Epochs {
   check(file.ledger.equals(genesis.hash), "the file is of another ledger");
-  return new Epochs(genesis, file.handovers);
+  epochs.follow(file.handovers);
+  return epochs;
 }
 
 /** Splits a receipt or a balance proof into the commit that it certifies, and the proof and claims still to check. */
-export function openCertified(json: unknown, genesis: Genesis) {
+export function openCertified(json: unknown, genesis: Genesis, epochs: Epochs) {
   const { ledger, handovers, certificate, earlier, proof, ...claims } = shaped(certifiedSchema, json);
   const certified = Reader.whole(certificate.commit, readCommit);
   const isLabelled = certificate.epoch === certified.epoch && certificate.height === certified.height;
   check(isLabelled, "the certificate's epoch or height is not its commit's");
-  epochsOf({ ledger, handovers }, genesis).checkCertificate({ commit: certified, seals: certificate.signatures });
+  epochsOf({ ledger, handovers }, genesis, epochs).checkCertificate({
+    commit: certified,
+    seals: certificate.signatures,
+  });
   const commit = earlier ? Reader.whole(earlier, (r) => readEarlier(r, certified)) : certified;
   return { commit, proof, claims };
+}
+
+/** A restart ends at most two epochs, and stands in for the signatures of either's last height. */
+const ENDS_OF_A_RESTART = 2n;
+
+/** A checked receipt or balance proof, with every handover that a verifier needs who has only the genesis. */
+export function selfContained(json: unknown, epochs: Epochs): object {
+  const { epoch, signatures } = shaped(certifiedSchema, json).certificate;
+  const handovers = epochs.handoversTo(signatures.length === 0 ? epoch + ENDS_OF_A_RESTART : epoch);
+  return { ...shaped(z.looseObject({}), json), handovers: handovers.map((handover) => handover.toString("hex")) };
 }
 
 export function isInHistory(leafHash: Buffer, height: bigint, siblings: Buffer[], later: Commit): boolean {

@@ -1,4 +1,5 @@
 import type { Commit } from "../ledger/committee.js";
+import type { Epochs } from "../ledger/epochs.js";
 import type { Genesis } from "../ledger/genesis.js";
 import { type Operation, readOperation } from "../ledger/operation.js";
 import { type Outcome, outcomeOf } from "../ledger/outcome.js";
@@ -49,8 +50,8 @@ const readOperationProof = (r: Reader) => ({
 
 type OperationProof = ReturnType<typeof readOperationProof>;
 
-export function verifyReceipt(json: unknown, genesis: Genesis): Receipt {
-  const { commit, proof: encoded, claims } = openCertified(json, genesis);
+export function verifyReceipt(json: unknown, genesis: Genesis, epochs: Epochs): Receipt {
+  const { commit, proof: encoded, claims } = openCertified(json, genesis, epochs);
   const proof = Reader.whole(encoded, readOperationProof);
   checkOrdered(proof, commit);
   const spelling = new Spelling(genesis, proof.summary.bankNames, shaped(bankNamesSchema, claims.banks));

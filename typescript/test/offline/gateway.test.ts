@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { beforeEach, type TestContext, test } from "node:test";
 import { floorOf } from "../../src/gateway/floor.js";
-import { Gateway, type GatewayOptions } from "../../src/index.js";
+import { Gateway, type GatewayOptions, verify } from "../../src/index.js";
 import { genesis, vector } from "../vectors.js";
 
 const transfer = { id: "01234567-89ab-4cde-8000-00000000003b", from: "B001-1", to: "B002-2", amount: "0.01" };
@@ -28,6 +28,19 @@ test("a receipt that did not come with its outcome is fetched", async (t) => {
   const gateway = gatewaySaying(t, [applied("null"), vector("valid/transfer.json")]);
   assert.equal((await gateway.pay([transfer]))[0]?.status, "applied");
   assert.equal(gateway.height, 2n);
+});
+
+test("handovers that were checked are not asked for again, and the file to keep still has them", async (t) => {
+  const [id, whole] = ["01234567-89ab-4cde-8000-000000000076", vector("valid/third-epoch.json")];
+  const short = JSON.stringify({ ...JSON.parse(whole), handovers: [] });
+  await assert.rejects(gatewaySaying(t, [short]).receipt(id), /no handover leads/);
+  const gateway = gatewaySaying(t, [whole]);
+  await gateway.receipt(id);
+  const fetched = t.mock.method(globalThis, "fetch", async (_: string) => new Response(short));
+  const { file } = await gateway.receipt(id);
+  assert.match(`${fetched.mock.calls[0]?.arguments[0]}`, /known_epoch=3&/);
+  assert.deepEqual(JSON.parse(file), JSON.parse(whole));
+  assert.equal(verify(file, genesis).format, "meridian-receipt/1");
 });
 
 test("a true receipt for another payment is refused", async (t) => {

@@ -4,9 +4,9 @@ import com.google.auto.service.AutoService;
 import meridian.cli.payment.ProofFormat;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.evidence.MisbehaviourFile;
-import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Verifier;
 
 @AutoService(ProofFormat.class)
 public final class MisbehaviourFormat implements ProofFormat {
@@ -16,8 +16,9 @@ public final class MisbehaviourFormat implements ProofFormat {
     }
 
     @Override
-    public String verify(byte[] file, Genesis genesis) {
-        return MisbehaviourFile.verify(Json.parse(file), EpochChain.of(genesis, Ed25519.SCHEME))
+    public String verify(byte[] file, Verifier verifier) {
+        // From the genesis, since the proof may lie on a branch that the known epochs have left.
+        return MisbehaviourFile.verify(Json.parse(file), EpochChain.of(verifier.genesis(), Ed25519.SCHEME))
                 .describe();
     }
 }

@@ -1,10 +1,8 @@
 package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
-import meridian.protocol.crypto.Ed25519;
-import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
-import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.proof.Verifier;
 
 @AutoService(ProofFormat.class)
 public final class BalanceFormat implements ProofFormat {
@@ -14,7 +12,7 @@ public final class BalanceFormat implements ProofFormat {
     }
 
     @Override
-    public String verify(byte[] file, Genesis genesis) {
-        return BalanceProof.verify(Json.parse(file), genesis, Ed25519.SCHEME).statement();
+    public String verify(byte[] file, Verifier verifier) {
+        return verifier.balance(Json.parse(file)).statement();
     }
 }

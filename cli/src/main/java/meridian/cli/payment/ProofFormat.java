@@ -1,6 +1,6 @@
 package meridian.cli.payment;
 
-import meridian.protocol.genesis.Genesis;
+import meridian.protocol.proof.Verifier;
 
 /// A kind of file that `verify` checks. To add one, write a public class with `@AutoService(ProofFormat.class)`.
 public interface ProofFormat {
@@ -8,5 +8,5 @@ public interface ProofFormat {
     String name();
 
     /// Returns what the file proves, in plain words, or throws with the reason why it proves nothing.
-    String verify(byte[] file, Genesis genesis);
+    String verify(byte[] file, Verifier verifier);
 }

@@ -6,14 +6,18 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
+import java.util.function.Consumer;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,18 +35,30 @@ public final class VerifyCommand implements Subcommand {
     @Option(names = "--genesis", required = true, paramLabel = "G", description = "The ledger's genesis.json.")
     Path genesisFile = Path.of("");
 
+    @Option(
+            names = "--epochs",
+            paramLabel = "E",
+            description = "The handovers that the file leaves out, as a gateway gives them at /v1/epochs.")
+    @Nullable
+    Path epochsFile;
+
     @Override
     public Integer call() throws IOException {
-        Genesis genesis = readGenesis();
-        byte[] proof = read(file);
+        var verifier = new Verifier(readGenesis(), Ed25519.SCHEME);
+        if (epochsFile != null) check(epochsFile, epochs -> verifier.follow(Json.parse(epochs)));
+        check(file, proof -> Terminal.out().println(formatOf(proof).verify(proof, verifier)));
+        return 0;
+    }
+
+    private static void check(Path file, Consumer<byte[]> check) throws IOException {
+        byte[] bytes = read(file);
         try {
-            Terminal.out().println(formatOf(proof).verify(proof, genesis));
+            check.accept(bytes);
         } catch (MalformedException e) {
             throw new CommandFailure(file + " proves nothing: " + Causes.describe(e), e);
         } catch (RuntimeException e) {
             throw new CommandFailure(file + " could not be checked: " + Causes.describe(e), e);
         }
-        return 0;
     }
 
     private Genesis readGenesis() throws IOException {

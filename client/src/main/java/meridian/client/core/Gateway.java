@@ -29,6 +29,7 @@ import meridian.protocol.operation.Operations;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.stage.StageTotals;
@@ -218,6 +219,11 @@ public final class Gateway implements Receiver {
     /// The highest certified height seen, once that is at least `minHeight`.
     public CompletableFuture<Long> certifiedHeight(long minHeight, Duration timeout) {
         return read(minHeight, timeout, engine.reads::reach);
+    }
+
+    /// The committees that it has checked, which cover every height that it has returned. It asks nobody.
+    public CompletableFuture<EpochChain> epochs(Duration timeout) {
+        return call(timeout, _ -> completedFuture(engine.certificates.epochs()));
     }
 
     /// The supply, the business day and ledger time.

@@ -14,12 +14,17 @@ final class AccountRoutes {
     private AccountRoutes() {}
 
     static void addTo(Api api) {
-        api.add("GET", "/v1/accounts/{account}", Set.of("min_height", "timeout_ms", "proof"), AccountRoutes::balance);
+        api.add(
+                "GET",
+                "/v1/accounts/{account}",
+                Set.of("min_height", "timeout_ms", "proof", Proofs.KNOWN_EPOCH),
+                AccountRoutes::balance);
     }
 
     private static CompletionStage<Response> balance(Call call) {
         AccountId account = call.vocabulary().ownAccount(call.request().pathParameter("account"));
         boolean withProof = call.request().queryFlag("proof");
+        Proofs.requireAskedFor(call.request(), "proof");
         return call.answer(call.gateway().balance(account, call.minHeight(), call.readTimeout()), proof -> {
             AccountState state = proof.state().orElse(null);
             return Response.json(state == null ? 404 : 200, json -> {
@@ -28,12 +33,7 @@ final class AccountRoutes {
                 if (state == null) writeAbsence(json, proof);
                 else writeState(json, state, call.gateway().genesis().decimals());
                 json.writeNumberProperty("height", proof.height());
-                if (withProof) {
-                    json.writePOJOProperty(
-                            "proof",
-                            proof.toJson(
-                                    call.gateway().genesis(), call.gateway().roster()));
-                }
+                if (withProof) json.writePOJOProperty("proof", call.toJson(proof));
                 json.writeEndObject();
             });
         });

@@ -10,6 +10,7 @@ import meridian.client.Turn;
 import meridian.client.core.Gateway;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
+import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Spelling;
 import meridian.server.http.HttpError;
@@ -19,14 +20,20 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One request, and who made it.
-record Call(Caller caller, Request request) {
+record Call(Caller caller, Request request, Proofs proofs) {
     static final Set<String> READ_PARAMETERS = Set.of("min_height", "timeout_ms");
-    static final Set<String> WRITE_PARAMETERS = Set.of("await", "receipts", "timeout_ms");
-    static final Set<String> ARRAY_PARAMETERS = Set.of("await", "receipts", "timeout_ms", "label", "after");
+    static final Set<String> PROOF_PARAMETERS = Set.of("min_height", "timeout_ms", Proofs.KNOWN_EPOCH);
+    static final Set<String> WRITE_PARAMETERS = Set.of("await", "receipts", "timeout_ms", Proofs.KNOWN_EPOCH);
+    static final Set<String> ARRAY_PARAMETERS =
+            Set.of("await", "receipts", "timeout_ms", "label", "after", Proofs.KNOWN_EPOCH);
 
     private static final long WRITE_MILLIS = 10_000;
     private static final long READ_MILLIS = 2_000;
     static final long MAX_MILLIS = 600_000;
+
+    Call(Caller caller, Request request) {
+        this(caller, request, Proofs.of(request));
+    }
 
     Tenant tenant() {
         return caller.tenant();
@@ -89,7 +96,11 @@ record Call(Caller caller, Request request) {
     }
 
     ObjectNode toJson(Receipt receipt) {
-        return receipt.toJson(gateway().genesis(), gateway().roster());
+        return proofs.next(receipt).toJson(gateway().genesis(), gateway().roster());
+    }
+
+    ObjectNode toJson(BalanceProof proof) {
+        return proofs.next(proof).toJson(gateway().genesis(), gateway().roster());
     }
 
     /// Says that something is proven not to exist at a certified height.

@@ -22,7 +22,7 @@ final class FeedRoutes {
 
     static void addTo(Api api) {
         api.addCostly("/v1/feed", Set.of("from_height", "from_index", "min_height", "timeout_ms"), FeedRoutes::page);
-        api.addCostly("/v1/feed/{height}/{index}/receipt", Call.READ_PARAMETERS, FeedRoutes::receipt);
+        api.addCostly("/v1/feed/{height}/{index}/receipt", Call.PROOF_PARAMETERS, FeedRoutes::receipt);
     }
 
     private static CompletionStage<Response> page(Call call) {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionStage;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
+import meridian.protocol.proof.EpochsFile;
 import meridian.server.http.Response;
 
 /// Accounts, funding, holds and the business day: every kind of operation, and the ledger's certified totals.
@@ -16,6 +17,19 @@ final class LedgerRoutes {
             api.add("POST", path, List.of(Scope.PAY, Scope.TREASURY), Call.ARRAY_PARAMETERS, MixedOperations::submit);
         }
         api.add("GET", "/v1/ledger", Call.READ_PARAMETERS, LedgerRoutes::facts);
+        api.addCostly("/v1/epochs", Call.PROOF_PARAMETERS, LedgerRoutes::epochs);
+    }
+
+    private static CompletionStage<Response> epochs(Call call) {
+        long knownEpoch = call.proofs().knownEpoch();
+        var gateway = call.gateway();
+        var timeout = call.readTimeout();
+        return gateway.certifiedHeight(call.minHeight(), timeout)
+                .thenCompose(asOf -> call.answer(
+                        gateway.epochs(timeout),
+                        epochs -> Response.jsonStream(
+                                json -> json.writePOJO(EpochsFile.toJson(gateway.genesis(), epochs, knownEpoch)
+                                        .put("as_of", asOf)))));
     }
 
     private static CompletionStage<Response> facts(Call call) {

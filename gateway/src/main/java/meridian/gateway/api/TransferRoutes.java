@@ -25,7 +25,7 @@ final class TransferRoutes {
             api.add("POST", path, List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes.submitting(OrderForm.TRANSFER));
         }
         api.add("GET", "/v1/transfers/{id}", Call.READ_PARAMETERS, TransferRoutes::lookUp);
-        api.add("GET", "/v1/transfers/{id}/receipt", Call.READ_PARAMETERS, TransferRoutes::receipt);
+        api.add("GET", "/v1/transfers/{id}/receipt", Call.PROOF_PARAMETERS, TransferRoutes::receipt);
         api.add(
                 "POST",
                 "/v1/transfers/{id}/cancel",

@@ -24,6 +24,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/KnownEpoch"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
       requestBody:
@@ -48,6 +49,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/KnownEpoch"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
       requestBody:
@@ -82,6 +84,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/MinHeight"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/KnownEpoch"
       responses:
         "200":
           description: The receipt, with `as_of`.
@@ -98,6 +101,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/KnownEpoch"
       responses:
         "200": { $ref: "#/components/responses/Certified" }
         "202": { $ref: "#/components/responses/Pending" }
@@ -113,6 +117,7 @@ paths:
         - { name: proof, in: query, description: Adds `proof`., schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/MinHeight"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/KnownEpoch"
       responses:
         "200":
           description: The balance after the whole block at `height`.
@@ -130,6 +135,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/KnownEpoch"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
       requestBody:
@@ -154,6 +160,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
         - $ref: "#/components/parameters/Receipts"
+        - $ref: "#/components/parameters/KnownEpoch"
         - $ref: "#/components/parameters/Label"
         - $ref: "#/components/parameters/After"
       requestBody:
@@ -191,6 +198,7 @@ paths:
         - { name: index, in: path, required: true, schema: { type: integer } }
         - $ref: "#/components/parameters/MinHeight"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/KnownEpoch"
       responses:
         "200":
           description: The receipt, with `as_of`.
@@ -223,6 +231,19 @@ paths:
         "200":
           description: As of one certified height.
           content: { application/json: { schema: { $ref: "#/components/schemas/Ledger" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/epochs:
+    get:
+      operationId: getEpochs
+      summary: The handovers between committees, for receipts and proofs that leave them out
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/KnownEpoch"
+      responses:
+        "200":
+          description: The file for `meridian verify --epochs`, with `as_of`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/days/{day}/statement:
     get:
@@ -443,6 +464,13 @@ components:
       in: query
       description: Which certificate to wait for. With `receipts` it is always the COMMIT certificate.
       schema: { type: string, enum: [first, commit] }
+    KnownEpoch:
+      name: known_epoch
+      in: query
+      description: |
+        The newest epoch that the caller's verifier has checked. The answer then has each later handover once, in the
+        first receipt or proof that needs it. Without this, each is self-contained.
+      schema: { type: integer, format: int64, minimum: 0 }
     Receipts:
       name: receipts
       in: query

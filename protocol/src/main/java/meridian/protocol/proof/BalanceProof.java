@@ -15,7 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// Proves an account's state after one height, or that it did not exist, to anyone who has the genesis. It proves the
 /// supply and the business day at that height too.
 ///
-/// @param handovers those that lead from the genesis to the committee of the anchor's certificate
+/// @param handovers those that lead to the committee of the anchor's certificate: from the genesis, unless it was
+///     made by [#knowing]
 public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> handovers) {
     public static final String FORMAT = "meridian-balance/1";
 
@@ -32,12 +33,22 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
         return anchor.commit().height();
     }
 
+    /// The same without the handovers that a [Verifier] in this epoch has checked.
+    public BalanceProof knowing(long epoch) {
+        return new BalanceProof(proof, anchor, ProofFile.lacking(handovers, epoch));
+    }
+
     /// Checks the signatures and every path.
     ///
     /// @throws MalformedException with the reason, if this proves nothing on that ledger
     public void verify(Genesis genesis, SignatureScheme scheme) {
+        verify(new Verifier(genesis, scheme));
+    }
+
+    /// The same, from the handovers that the verifier has checked.
+    public void verify(Verifier verifier) {
         MalformedException.require(
-                proof.isIn(ProofFile.certified(anchor, handovers, genesis, scheme)),
+                proof.isIn(verifier.certified(anchor, handovers)),
                 "the account's record is not in the certified state");
     }
 
@@ -45,13 +56,19 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
     ///
     /// @throws MalformedException with the reason, if the file proves nothing or claims what it does not prove
     public static Verified<BalanceProof> verify(JsonNode json, Genesis genesis, SignatureScheme scheme) {
+        return verify(json, new Verifier(genesis, scheme));
+    }
+
+    static Verified<BalanceProof> verify(JsonNode json, Verifier verifier) {
+        Genesis genesis = verifier.genesis();
         ProofFile.requireKind(json, FORMAT, genesis);
         var balance = new BalanceProof(
                 ProofFile.decode(json, "proof", AccountProof::read), ProofFile.anchor(json), ProofFile.handovers(json));
-        balance.verify(genesis, scheme);
+        balance.verify(verifier);
         Spelling names = ProofFile.claimedNames(json, genesis);
         Claims.requireSame(json, balance.toJson(genesis, names));
-        return new Verified<>(balance, balance.describe(genesis, balance.spell(Json.object(), genesis, names)));
+        var whole = new BalanceProof(balance.proof, balance.anchor, verifier.handoversFor(balance.anchor));
+        return new Verified<>(whole, balance.describe(genesis, balance.spell(Json.object(), genesis, names)));
     }
 
     /// The file. The roster gives the names of banks that joined after the genesis, so it must be no older than this.

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
-import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Roster;
@@ -69,6 +68,10 @@ final class ProofFile {
                     .put("seat", signed.seat())
                     .put("signature", signed.signature().toString());
         }
+        return put(json, handovers);
+    }
+
+    static ObjectNode put(ObjectNode json, List<Handover> handovers) {
         var chain = json.putArray("handovers");
         handovers.forEach(handover -> chain.add(hex(handover)));
         return json;
@@ -101,20 +104,11 @@ final class ProofFile {
         return Json.texts(json, "handovers", EpochChain.MAX_HANDOVERS, hex -> decode(hex, Handover::read));
     }
 
-    /// The anchor's commit, once the way to it from the genesis has been checked.
-    static Commit certified(Anchor anchor, List<Handover> handovers, Genesis genesis, SignatureScheme scheme) {
-        EpochChain epochs = EpochChain.of(genesis, scheme).extend(handovers);
-        Certificate<Commit> certificate = anchor.certificate();
-        // A file may leave the signatures of an epoch's last height to the handover that it carries.
-        Handover end = epochs.endOf(certificate.statement().epoch());
-        boolean leftToHandover =
-                certificate.signatures().isEmpty() && end != null && end.last().equals(certificate.statement());
-        if (!leftToHandover) epochs.verify(certificate);
-        require(
-                anchor.isLinked(),
-                "the certificate's history does not hold height "
-                        + anchor.commit().height());
-        return anchor.commit();
+    /// Those of consecutive handovers that someone who has checked `knownEpoch` lacks.
+    static List<Handover> lacking(List<Handover> handovers, long knownEpoch) {
+        if (handovers.isEmpty()) return handovers;
+        long known = knownEpoch - handovers.getFirst().last().epoch();
+        return handovers.subList(Math.clamp(known, 0, handovers.size()), handovers.size());
     }
 
     static String describe(Anchor anchor) {

@@ -18,7 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// Proves one operation and its outcome to anyone who has the genesis.
 ///
-/// @param handovers those that lead from the genesis to the committee of the anchor's certificate
+/// @param handovers those that lead to the committee of the anchor's certificate: from the genesis, unless it was
+///     made by [#knowing]
 public record Receipt(OperationProof proof, Anchor anchor, List<Handover> handovers) {
     public static final String FORMAT = "meridian-receipt/1";
 
@@ -40,12 +41,22 @@ public record Receipt(OperationProof proof, Anchor anchor, List<Handover> handov
         return proof.index();
     }
 
+    /// The same without the handovers that a [Verifier] in this epoch has checked.
+    public Receipt knowing(long epoch) {
+        return new Receipt(proof, anchor, ProofFile.lacking(handovers, epoch));
+    }
+
     /// Checks the signatures and every path.
     ///
     /// @throws MalformedException with the reason, if this proves nothing on that ledger
     public void verify(Genesis genesis, SignatureScheme scheme) {
+        verify(new Verifier(genesis, scheme));
+    }
+
+    /// The same, from the handovers that the verifier has checked.
+    public void verify(Verifier verifier) {
         MalformedException.require(
-                proof.isIn(ProofFile.certified(anchor, handovers, genesis, scheme)),
+                proof.isIn(verifier.certified(anchor, handovers)),
                 "the operation and its outcome are not in the certified block");
     }
 
@@ -53,18 +64,24 @@ public record Receipt(OperationProof proof, Anchor anchor, List<Handover> handov
     ///
     /// @throws MalformedException with the reason, if the file proves nothing or claims what it does not prove
     public static Verified<Receipt> verify(JsonNode json, Genesis genesis, SignatureScheme scheme) {
+        return verify(json, new Verifier(genesis, scheme));
+    }
+
+    static Verified<Receipt> verify(JsonNode json, Verifier verifier) {
+        Genesis genesis = verifier.genesis();
         ProofFile.requireKind(json, FORMAT, genesis);
         var receipt = new Receipt(
                 ProofFile.decode(json, "proof", OperationProof::read),
                 ProofFile.anchor(json),
                 ProofFile.handovers(json));
-        receipt.verify(genesis, scheme);
+        receipt.verify(verifier);
         Spelling names = ProofFile.claimedNames(json, genesis);
         ObjectNode proved = receipt.toJson(genesis, names);
         // A gateway adds the height of its answer, as on every read. A receipt holds from its own height on for ever.
         if (json.has(AS_OF)) proved.put(AS_OF, Math.max(Json.integer(json, AS_OF), receipt.height()));
         Claims.requireSame(json, proved);
-        return new Verified<>(receipt, receipt.describe(genesis, receipt.spell(Json.object(), genesis, names)));
+        var whole = new Receipt(receipt.proof, receipt.anchor, verifier.handoversFor(receipt.anchor));
+        return new Verified<>(whole, receipt.describe(genesis, receipt.spell(Json.object(), genesis, names)));
     }
 
     /// The file. The roster gives the names of banks that joined after the genesis, so it must be no older than this.

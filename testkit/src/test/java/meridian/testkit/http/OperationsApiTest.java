@@ -19,6 +19,7 @@ import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.Receipt;
+import meridian.protocol.proof.Verifier;
 import meridian.testkit.http.SmallLedger.Answer;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.AfterAll;
@@ -80,6 +81,34 @@ class OperationsApiTest {
                         "linked_invalid"),
                 column(post("B01", "/v1/operations", body), "reason"));
         assertEquals("open", get("B01", "/v1/accounts/B01-2?").field("state"));
+    }
+
+    @Test
+    void aCallerThatNamesItsEpochGetsProofsThatItsVerifierAccepts() throws Exception {
+        var verifier = new Verifier(ledger.genesis(), Ed25519.SCHEME);
+        verifier.follow(get("B01", "/v1/epochs?").json());
+        String known = "known_epoch=" + verifier.epoch() + "&";
+        UUID id = randomUUID();
+        String body = transfer(id, "B01-999999", "B02-1", "1.00");
+        ledger.awaitServing(GATEWAY);
+
+        assertEquals(
+                400, ledger.asBank("B01", "/v1/transfers?known_epoch=1", body).status());
+        assertEquals(
+                400,
+                ledger.asBank("B01", "/v1/transfers?receipts=true&known_epoch=x", body)
+                        .status());
+        assertEquals(404, get("B01", "/v1/transfers/" + id + "?").status());
+        Answer paid = ledger.asBank("B01", "/v1/transfers?" + known + "receipts=true&timeout_ms=60000", body);
+        for (JsonNode receipt : List.of(
+                paid.json().path("receipt"),
+                get("B01", "/v1/transfers/" + id + "/receipt?" + known).json(),
+                get("B01", receiptPath(paid) + known).json())) {
+            assertEquals(id, verifier.receipt(receipt).value().operation().id());
+        }
+        JsonNode proof =
+                get("B01", "/v1/accounts/B01-1?proof=true&" + known).json().path("proof");
+        assertEquals(1, verifier.balance(proof).value().account().number());
     }
 
     @Test

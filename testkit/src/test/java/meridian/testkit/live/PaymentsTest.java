@@ -29,6 +29,7 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
 import meridian.testkit.iso.IsoDocuments;
 import meridian.testkit.live.LiveCluster.Reply;
@@ -95,7 +96,9 @@ class PaymentsTest {
             assertThrows(
                     MalformedException.class,
                     () -> new ReceiptFormat()
-                            .verify(Json.toBytes(forged), cluster.files().genesis()),
+                            .verify(
+                                    Json.toBytes(forged),
+                                    new Verifier(cluster.files().genesis(), Ed25519.SCHEME)),
                     forged::toString);
         }
 
