@@ -1,14 +1,13 @@
 package meridian.client.day;
 
+import static java.util.Objects.requireNonNull;
+import static meridian.client.day.ProvenFeed.await;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.AccountId;
@@ -17,12 +16,21 @@ import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
 
-/// Reads one bank's closed days. Every method throws [AbsentException] for a day that is not closed, and
-/// [meridian.client.UnavailableException] if any one page of the feed cannot be proven within `patience`.
+/// Reads one bank's closed days, from the [DayBook] if it has them and otherwise from the feed. Every method throws
+/// [AbsentException] for a day that is not closed, and [meridian.client.UnavailableException] if any one page of the
+/// feed cannot be proven within `patience`.
 ///
 /// @param folder for temporary files, and for where the days ended
 /// @param minHeight the answer holds at this height or a later one
-public record BusinessDays(Gateway gateway, Path folder, long minHeight, Duration patience) {
+public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minHeight, Duration patience) {
+    /// A day that is proven to be closed.
+    private record Closed(long day, LedgerFacts now, int lineage) {}
+
+    /// What the index has of an account after a day.
+    ///
+    /// @param next its first entry, if that is below `nextHeight`
+    private record Later(@Nullable FeedEntry next, long nextHeight) {}
+
     /// The statement of every account whose balance moved. The caller closes it.
     public Statement statement(long day) throws IOException {
         return statement(day, null);
@@ -30,24 +38,19 @@ public record BusinessDays(Gateway gateway, Path folder, long minHeight, Duratio
 
     /// The same for only one of the bank's accounts, which is listed even if nothing moved.
     public Statement statement(long day, @Nullable AccountId only) throws IOException {
-        var sorter = new EntrySorter(folder, EntrySorter.RUN_ENTRIES);
-        try {
-            Day read = read(day, entry -> {
-                if (only == null || entry.account().equals(only)) sorter.add(entry);
-            });
-            sorter.finish();
-            if (only == null) return new Statement(read, day + "/" + gateway.bank(), sorter, sorter::accept);
-            String name = day + "/" + gateway.bank() + "/" + only.number();
-            return new Statement(read, name, sorter, sorter.isEmpty() ? unmoved(only, read) : sorter::accept);
-        } catch (IOException | RuntimeException e) {
-            sorter.close();
-            throw e;
+        if (only != null && only.bank() != gateway.bank()) {
+            throw new IllegalArgumentException("the account belongs to another bank");
         }
+        Closed closed = requireClosed(day);
+        Statement indexed = only == null ? null : fromIndex(closed, only);
+        return indexed != null ? indexed : fromFeed(closed, only);
     }
 
     public NetPositions netPositions(long day) throws IOException {
-        var tally = new NetPositions.Tally();
-        return tally.finish(read(day, tally::add));
+        Closed closed = requireClosed(day);
+        book.awaitEndOf(day, patience);
+        Totals kept = book.use(closed.lineage, index -> index.closed(day));
+        return (kept != null ? kept : read(closed, _ -> {})).positions(closed.now.height());
     }
 
     /// Ledger time in the day's last block. It is proven through the vote that closed the day, so it is
@@ -57,60 +60,107 @@ public record BusinessDays(Gateway gateway, Path folder, long minHeight, Duratio
         return Instant.ofEpochMilli(receipt.anchor().commit().timeMillis());
     }
 
-    /// Passes on the day's debits and credits, in the ledger's order.
-    private Day read(long day, Consumer<FeedEntry> postings) throws IOException {
+    private Closed requireClosed(long day) {
         if (day < 1) throw new IllegalArgumentException("days count from 1");
-        LedgerFacts facts = await(gateway.facts(minHeight, patience));
-        long asOf = facts.height();
-        if (day >= facts.day()) {
+        book.start();
+        LedgerFacts now = await(gateway.facts(minHeight, patience));
+        if (day >= now.day()) {
             throw new AbsentException(
-                    "day_not_closed", "day " + day + " is not closed; the open day is " + facts.day(), asOf);
+                    "day_not_closed", "day " + day + " is not closed; the open day is " + now.day(), now.height());
         }
-        long firstHeight = endOf(day - 1, asOf) + 1;
-        FeedEntry end = nextEnd(firstHeight, asOf, postings);
-        if (end == null || end.amount() != day) {
-            throw new AbsentException("unknown_day", "the bank joined after day " + day, asOf);
-        }
-        return new Day(day, firstHeight, end.height(), asOf);
+        int lineage = feed().lineage();
+        book.prepare(lineage);
+        return new Closed(day, now, lineage);
     }
 
-    /// Zero if the bank's feed begins after that day.
-    private long endOf(long day, long asOf) throws IOException {
-        long known = day;
-        while (known > 0 && !endsAt(known, hints().heightOf(known), asOf)) known--;
-        long height = known == 0 ? 0 : hints().heightOf(known);
-        while (known < day) {
-            FeedEntry end = nextEnd(height + 1, asOf, _ -> {});
-            if (end == null || end.amount() > day) return 0;
-            known = end.amount();
-            height = end.height();
+    private @Nullable Statement fromIndex(Closed closed, AccountId account) throws IOException {
+        book.awaitEndOf(closed.day, patience);
+        return sorted(
+                closed,
+                account,
+                sorter -> book.use(closed.lineage, index -> {
+                    if (!index.hasEntriesOf(closed.day)) return null;
+                    var _ = index.find(account, closed.day, closed.day, entry -> {
+                        sorter.add(entry);
+                        return false;
+                    });
+                    return index.closed(closed.day);
+                }));
+    }
+
+    private Statement fromFeed(Closed closed, @Nullable AccountId only) throws IOException {
+        return requireNonNull(sorted(
+                closed,
+                only,
+                sorter -> read(closed, entry -> {
+                    if (only == null || entry.account().equals(only)) sorter.add(entry);
+                })));
+    }
+
+    @FunctionalInterface
+    private interface Source {
+        /// Null if it does not have the day.
+        @Nullable
+        Totals fill(EntrySorter sorter) throws IOException;
+    }
+
+    private @Nullable Statement sorted(Closed closed, @Nullable AccountId only, Source source) throws IOException {
+        var sorter = new EntrySorter(folder, EntrySorter.RUN_ENTRIES);
+        try {
+            Totals totals = source.fill(sorter);
+            if (totals == null) {
+                sorter.close();
+                return null;
+            }
+            sorter.finish();
+            Day day = totals.positions(closed.now.height()).day();
+            String name = closed.day + "/" + gateway.bank();
+            if (only == null) return new Statement(day, name, sorter, sorter::accept);
+            Statement.Content content = sorter.isEmpty() ? unmoved(only, day, closed.lineage) : sorter::accept;
+            return new Statement(day, name + "/" + only.number(), sorter, content);
+        } catch (IOException | RuntimeException e) {
+            sorter.close();
+            throw e;
         }
-        return height;
     }
 
-    private boolean endsAt(long day, long height, long asOf) {
-        if (height < 1 || height > asOf) return false;
-        return find(height, height, entry -> endsDay(entry) && entry.amount() == day) != null;
-    }
-
-    private @Nullable FeedEntry nextEnd(long fromHeight, long asOf, Consumer<FeedEntry> postings) throws IOException {
-        FeedEntry end = find(fromHeight, asOf, entry -> {
-            if (entry.event().movesMoney()) postings.accept(entry);
-            return endsDay(entry);
-        });
-        if (end != null) hints().remember(end.amount(), end.height());
-        return end;
+    /// Passes on the day's debits and credits from the feed, in the ledger's order. The book gets their totals.
+    private Totals read(Closed closed, Consumer<FeedEntry> postings) throws IOException {
+        var bounds = new DayBounds(feed(), folder);
+        Totals kept = book.use(closed.lineage, index -> index.closed(closed.day));
+        var totals = new Totals(closed.day, kept != null ? kept.firstHeight() : bounds.startOf(closed.day, closed.now));
+        FeedEntry end = bounds.nextEnd(totals.firstHeight(), closed.now.height(), postings.andThen(totals::add));
+        if (end == null || end.amount() != closed.day) {
+            throw new AbsentException("unknown_day", "the bank joined after day " + closed.day, closed.now.height());
+        }
+        totals.reach(end.height());
+        if (kept == null) {
+            var _ = book.use(closed.lineage, index -> {
+                index.keep(totals);
+                return totals;
+            });
+        }
+        return totals;
     }
 
     /// An account with no entry in a day had the balance that its next entry starts from, or else the one it has now.
-    private Statement.Content unmoved(AccountId account, Day day) {
+    private Statement.Content unmoved(AccountId account, Day day, int lineage) {
         BalanceProof now = await(gateway.balance(account, day.asOf(), patience));
         AccountState state = now.state()
                 .orElseThrow(() -> new AbsentException("unknown_account", "there is no such account", now.height()));
-        FeedEntry next = find(
-                day.lastHeight() + 1,
-                now.height(),
-                entry -> entry.event().movesMoney() && entry.account().equals(account));
+        Later later = book.use(
+                lineage,
+                index -> index.hasEntriesOf(day.number())
+                        ? new Later(
+                                index.find(account, day.number() + 1, Long.MAX_VALUE, _ -> true), index.nextHeight())
+                        : null);
+        FeedEntry next = later != null && later.next != null
+                ? later.next
+                : feed().find(
+                                later != null ? later.nextHeight : day.lastHeight() + 1,
+                                now.height(),
+                                entry -> entry.event().movesMoney()
+                                        && entry.account().equals(account));
         long balance = next == null ? state.balance() : next.balance() - next.change();
         return visitor -> {
             visitor.begin(account, balance, balance);
@@ -118,36 +168,7 @@ public record BusinessDays(Gateway gateway, Path folder, long minHeight, Duratio
         };
     }
 
-    /// Shows `wanted` each entry between two certified heights until it says yes. The next page is fetched meanwhile.
-    private @Nullable FeedEntry find(long fromHeight, long toHeight, Predicate<FeedEntry> wanted) {
-        CompletableFuture<Feed> next = page(fromHeight, toHeight);
-        while (next != null) {
-            Feed page = await(next);
-            next = page(page.throughHeight() + 1, toHeight);
-            for (FeedEntry entry : page.entries()) {
-                if (entry.height() <= toHeight && wanted.test(entry)) return entry;
-            }
-        }
-        return null;
-    }
-
-    private @Nullable CompletableFuture<Feed> page(long fromHeight, long toHeight) {
-        return fromHeight > toHeight ? null : gateway.feed(fromHeight, 0, toHeight, patience);
-    }
-
-    private DayEnds hints() {
-        return new DayEnds(folder.resolve("day-ends.1"));
-    }
-
-    private static boolean endsDay(FeedEntry entry) {
-        return entry.event() == FeedEntry.Event.DAY_CLOSED;
-    }
-
-    private static <T> T await(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
+    private ProvenFeed feed() {
+        return new ProvenFeed(gateway, patience);
     }
 }

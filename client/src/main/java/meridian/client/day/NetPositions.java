@@ -1,10 +1,7 @@
 package meridian.client.day;
 
 import java.math.BigInteger;
-import java.util.Collections;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import meridian.protocol.proof.FeedEntry;
 
 /// What one bank paid to and received from each other bank in a day. Sums are in minor units, and may exceed a `long`,
 /// since the same money can move any number of times.
@@ -29,26 +26,5 @@ public record NetPositions(Day day, SortedMap<Integer, Flow> pairs, Flow funding
     /// The bank's position against all others. The totals of all banks sum to zero.
     public Flow total() {
         return pairs.values().stream().reduce(Flow.NONE, Flow::plus);
-    }
-
-    /// Adds up debits and credits as they pass.
-    static final class Tally {
-        private final SortedMap<Integer, Flow> pairs = new TreeMap<>();
-        private Flow funding = Flow.NONE;
-
-        void add(FeedEntry entry) {
-            var amount = BigInteger.valueOf(entry.amount());
-            var flow = entry.payee() ? new Flow(BigInteger.ZERO, amount) : new Flow(amount, BigInteger.ZERO);
-            int other = entry.counterparty().bank();
-            if (entry.event() == FeedEntry.Event.ISSUE || entry.event() == FeedEntry.Event.REDEEM) {
-                funding = funding.plus(flow);
-            } else if (other != entry.account().bank()) {
-                pairs.merge(other, flow, Flow::plus);
-            }
-        }
-
-        NetPositions finish(Day day) {
-            return new NetPositions(day, Collections.unmodifiableSortedMap(pairs), funding);
-        }
     }
 }

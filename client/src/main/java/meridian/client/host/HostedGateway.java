@@ -13,6 +13,7 @@ import meridian.client.core.Environment;
 import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.client.day.BusinessDays;
+import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
 import meridian.client.store.AutomaticBackups;
 import meridian.client.store.BackupStatus;
@@ -42,6 +43,7 @@ public final class HostedGateway implements AutoCloseable {
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
     private final HoldBook holds;
+    private final DayBook days;
     private volatile TlsNetwork network;
     private PublicKey gatewayKey;
     private boolean closed;
@@ -73,18 +75,20 @@ public final class HostedGateway implements AutoCloseable {
                 new SecureRandom());
         gateway = new Gateway(environment, config.paymentKey(), new Events());
         holds = new HoldBook(gateway, data);
+        days = new DayBook(gateway, data);
         gateway.start();
         network.start(gateway);
         backups.start(store);
+        days.resume();
     }
 
     public Gateway gateway() {
         return gateway;
     }
 
-    /// Statements and net positions, whose temporary files go in its data folder.
+    /// Statements and net positions, whose index and temporary files go in its data folder.
     public BusinessDays days(long minHeight, Duration patience) {
-        return new BusinessDays(gateway, data, minHeight, patience);
+        return new BusinessDays(gateway, days, data, minHeight, patience);
     }
 
     /// What became of holds, from an index in its data folder.
@@ -142,6 +146,7 @@ public final class HostedGateway implements AutoCloseable {
         loop.close();
         gateway.stop();
         holds.close();
+        days.close();
         backups.close();
         store.close();
     }

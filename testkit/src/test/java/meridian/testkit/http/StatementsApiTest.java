@@ -37,6 +37,7 @@ class StatementsApiTest {
         ledger = new SmallLedger(dir);
         data = dir.resolve(GATEWAY).resolve("B01");
         pay("B01-1", "B02-1", "10");
+        assertEquals("day_not_closed", get("1/positions").field("error"));
         close(1);
         close(2);
         pay("B01-2", "B02-1", "4");
@@ -70,6 +71,14 @@ class StatementsApiTest {
         assertEquals(List.of("B01-1 opening 990.00", "B01-1 closing 990.00"), rows("2/statement?account=B01-1"));
         assertEquals(List.of("B01-3 opening 1000.00", "B01-3 closing 1000.00"), rows("3/statement?account=B01-3"));
         assertEquals(List.of("B01-9 opening 1000.00", "B01-9 closing 1000.00"), rows("3/statement?account=B01-9"));
+    }
+
+    /// The one comes from the index, and the other from the feed.
+    @Test
+    void anAccountsStatementIsItsPartOfTheBanks() throws Exception {
+        assertEquals(THIRD_DAY.subList(0, 5), rows("3/statement?account=B01-1"));
+        assertEquals(THIRD_DAY.subList(5, 8), rows("3/statement?account=B01-2"));
+        assertEquals(get("1/statement").text(), get("1/statement?account=B01-1").text());
     }
 
     @Test

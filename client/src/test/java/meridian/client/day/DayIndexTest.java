@@ -1,0 +1,115 @@
+package meridian.client.day;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import meridian.client.Feed;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.FeedEntry.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DayIndexTest {
+    private static final AccountId ALICE = new AccountId(0, 1);
+    private static final AccountId BOB = new AccountId(0, 256);
+    private static final AccountId ABROAD = new AccountId(4, 1);
+
+    @Test
+    void aDayHoldsExactlyItsEntriesAndTheirSumsAcrossARestart(@TempDir Path dir) throws Exception {
+        var first = credit(5, ALICE, Long.MAX_VALUE);
+        var second = credit(300, ALICE, Long.MAX_VALUE);
+        try (var index = new DayIndex(dir)) {
+            index.begin(7, 3);
+            index.add(page(9, first, entry(6, Event.HOLD_PLACED, ALICE, 9), credit(7, BOB, 2)));
+        }
+        try (var index = new DayIndex(dir)) {
+            assertEquals(10, index.nextHeight());
+            assertFalse(index.hasEntriesOf(7));
+            index.add(page(400, second, end(300, 7), credit(301, ALICE, 5)));
+
+            NetPositions positions = requireNonNull(index.closed(7)).positions(400);
+            assertEquals(new Day(7, 3, 300, 400), positions.day());
+            assertEquals(Map.of(4, new NetPositions.Flow(BigInteger.ZERO, BigInteger.TWO.pow(64))), positions.pairs());
+            assertEquals(List.of(first, second), entries(index, ALICE, 7));
+            assertNull(index.closed(8));
+        }
+    }
+
+    @Test
+    void entriesGoAfterAFewDaysAndTotalsStay(@TempDir Path dir) throws Exception {
+        try (var index = new DayIndex(dir)) {
+            index.begin(1, 1);
+            for (int day = 1; day <= DayIndex.KEPT_DAYS + 1; day++)
+                index.add(page(day, credit(day, ALICE, day), end(day, day)));
+
+            assertFalse(index.hasEntriesOf(1));
+            assertTrue(index.hasEntriesOf(2));
+            index.begin(9, 100);
+            assertFalse(index.hasEntriesOf(2));
+            assertEquals(
+                    BigInteger.ONE,
+                    requireNonNull(index.closed(1)).positions(0).total().net());
+        }
+    }
+
+    /// A copy of the files of an open index is what a killed process leaves.
+    @Test
+    void aCrashLosesEntriesAndTotalsTogether(@TempDir Path dir, @TempDir Path crashed) throws Exception {
+        var saved = credit(1, ALICE, 1);
+        var lost = credit(2, ALICE, 2);
+        try (var index = new DayIndex(dir)) {
+            index.begin(2, 1);
+            index.add(page(1, saved));
+            index.keep(new Totals(1, 1));
+            index.add(page(2, lost));
+            try (var files = Files.list(dir)) {
+                for (Path file : files.toList()) Files.copy(file, crashed.resolve(file.getFileName()));
+            }
+        }
+        try (var index = new DayIndex(crashed)) {
+            assertEquals(2, index.nextHeight());
+            assertEquals(List.of(saved), entries(index, ALICE, 2));
+            index.add(page(2, lost, end(2, 2)));
+            assertEquals(
+                    BigInteger.valueOf(3),
+                    requireNonNull(index.closed(2)).positions(0).total().net());
+        }
+    }
+
+    private static List<FeedEntry> entries(DayIndex index, AccountId account, long day) throws Exception {
+        var entries = new ArrayList<FeedEntry>();
+        assertNull(index.find(account, day, day, entry -> !entries.add(entry)));
+        return entries;
+    }
+
+    private static Feed page(long throughHeight, FeedEntry... entries) {
+        return new Feed(List.of(entries), throughHeight, throughHeight);
+    }
+
+    private static FeedEntry credit(long height, AccountId account, long amount) {
+        return entry(height, Event.TRANSFER, account, amount);
+    }
+
+    private static FeedEntry end(long height, long day) {
+        return entry(height, Event.DAY_CLOSED, ALICE, day);
+    }
+
+    private static FeedEntry entry(long height, Event event, AccountId account, long amount) {
+        var id = new UUID(-1, height);
+        return new FeedEntry(
+                height, 0, event, true, id, account, ABROAD, amount, 11, Operation.NO_DEADLINE, new Reference("beef"));
+    }
+}
