@@ -77,6 +77,11 @@ class OpeningsTest {
         BlockHeader voted = nextBlock();
         members.getFirst().kill();
         members.getLast().kill();
+        if (slowClocks > 1) {
+            // They forget the clocks of those who are gone, so only f+1 vouch for the time.
+            members.subList(3, 5).forEach(Host::kill);
+            members.subList(3, 5).forEach(Host::start);
+        }
         lost.end();
 
         assertServes(consortium);
