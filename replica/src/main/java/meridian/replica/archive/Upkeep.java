@@ -28,7 +28,8 @@ public final class Upkeep {
     /// @param prunedHeight it needs no blocks up to this one
     /// @param seals false for a watcher, which keeps only a tail
     /// @param isMember whether banks wait for this node's CPU
-    public record Terms(long snapshotHeight, long prunedHeight, boolean seals, boolean isMember) {}
+    /// @param isAtPeak whether the ledger needs all of a member's CPU
+    public record Terms(long snapshotHeight, long prunedHeight, boolean seals, boolean isMember, boolean isAtPeak) {}
 
     /// Who signs the store's copy of the catalogue.
     public record Owner(String name, SigningDomain domain, Signer identity) {}
@@ -51,7 +52,7 @@ public final class Upkeep {
     /// Belongs to the loop that keeps.
     private @Nullable Custody custody;
 
-    private volatile Terms terms = new Terms(0, 0, true, false);
+    private volatile Terms terms = new Terms(0, 0, true, false, false);
     private volatile boolean hasBacklog;
     private volatile boolean hasAskedTheStore;
     private volatile boolean countsWhatTheStoreHad;
@@ -113,9 +114,15 @@ public final class Upkeep {
     private boolean seal() {
         Terms now = terms;
         if (now.prunedHeight > 0) segments.prune(now.prunedHeight);
-        boolean worked = sealer.step(now.snapshotHeight);
-        hasBacklog = worked && sealer.hasBacklog(now.snapshotHeight);
+        boolean waits = now.isMember && now.isAtPeak && hasRoomToWait();
+        boolean worked = !waits && sealer.step(now.snapshotHeight);
+        hasBacklog = (waits || worked) && sealer.hasBacklog(now.snapshotHeight);
         return worked;
+    }
+
+    /// The log may take half of the room that there would be without it.
+    private boolean hasRoomToWait() {
+        return platform.disk().freeBytes() - settings.reserveBytes() > log.sizeBytes();
     }
 
     private int rests() {

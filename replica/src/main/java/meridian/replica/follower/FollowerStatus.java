@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param operationCount all operations up to `executedHeight`
 /// @param work the [Work] up to `executedHeight`
 /// @param roster as of `executedHeight`
+/// @param isAtPeak whether this node was executing at the rate of a [Peak]
 public record FollowerStatus(
         Phase phase,
         long executedHeight,
@@ -17,6 +18,7 @@ public record FollowerStatus(
         long operationCount,
         long work,
         Roster roster,
+        boolean isAtPeak,
         @Nullable Divergence divergence) {
     public enum Phase {
         /// Loading a snapshot and replaying the blocks after it.
@@ -28,7 +30,7 @@ public record FollowerStatus(
     }
 
     static FollowerStatus without(Phase phase, Roster roster) {
-        return new FollowerStatus(phase, 0, null, 0, 0, roster, null);
+        return new FollowerStatus(phase, 0, null, 0, 0, roster, false, null);
     }
 
     public boolean isFollowing() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// method says otherwise.
 ///
 /// It takes one block in each turn of the loop, so final blocks and reads wait for one at most. And it passes over a
-/// block that is final by then: where execution is the bottleneck it runs behind finality, and keeps no undo at all.
+/// block that is final by then. At a [Peak] it takes none, since keeping undo makes execution a third slower.
 final class Speculation {
     private final Follower follower;
     private final List<FollowerListener> listeners;
@@ -55,7 +55,7 @@ final class Speculation {
     private void step() {
         isPosted.set(false);
         Ledger state = ledger.get();
-        if (state == null) return;
+        if (state == null || follower.status().isAtPeak()) return;
         List<Block> open =
                 chain.stream().filter(block -> block.height() > state.height()).toList();
         if (open.isEmpty() || !Pipeline.isNext(state, open.getFirst())) return;

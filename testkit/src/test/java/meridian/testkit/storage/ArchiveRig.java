@@ -60,8 +60,12 @@ public final class ArchiveRig implements Platform, Loop {
 
     /// Lets it seal, upload and scan for some seconds.
     public ArchiveRig run(int seconds) {
+        return run(seconds, new Upkeep.Terms(Long.MAX_VALUE, 0, true, false, false));
+    }
+
+    ArchiveRig run(int seconds, Upkeep.Terms terms) {
         for (int second = 0; second < seconds; second++) {
-            upkeep.tick(new Upkeep.Terms(Long.MAX_VALUE, 0, true, false));
+            upkeep.tick(terms);
             for (Runnable task; (task = tasks.poll()) != null; ) task.run();
             nanos += Duration.ofSeconds(1).toNanos();
         }
