@@ -56,11 +56,13 @@ final class Participation {
         Target target = fetcher.target();
         var status = context.status();
         long certifiedHeight = Math.max(Math.max(target.height(), claimedHeight()), status.certifiedHeight());
+        // Blocks come from one source at a bounded rate, so at a peak they would feed it more slowly than ordering does.
+        boolean gainsByStandingAside = voting.isStrained() && !status.isAtPeak();
         stance.look(
                 status.executedHeight(),
                 certifiedHeight,
                 target.isFarAheadOf(status),
-                voting.isStrained(),
+                gainsByStandingAside,
                 loop.nanoTime());
         context.follower().deferSnapshots(!hasSlack());
         if (stance.isAside() != isAside) announce(stance.isAside());
