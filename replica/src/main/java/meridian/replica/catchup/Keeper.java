@@ -99,7 +99,11 @@ final class Keeper {
                 Math.min(oldestSnapshotHeight(), context.follower().audits() ? Long.MAX_VALUE : archivedHeight);
         boolean keepsHistory = !context.follower().audits();
         var terms = new Upkeep.Terms(
-                oldestSnapshotHeight(), retention == Retention.PRUNE ? droppable : 0, keepsHistory, context.isMember(), context.status().isAtPeak());
+                oldestSnapshotHeight(),
+                retention == Retention.PRUNE ? droppable : 0,
+                keepsHistory,
+                context.isMember(),
+                context.status().isAtPeak());
         store.loop().post(() -> {
             if (keepsHistory) scrubber.step(store.log(), context.settings().replyBytes() / 4);
             requireNonNull(upkeep).tick(terms);

@@ -56,7 +56,8 @@ final class Participation {
         Target target = fetcher.target();
         var status = context.status();
         long certifiedHeight = Math.max(Math.max(target.height(), claimedHeight()), status.certifiedHeight());
-        // Blocks come from one source at a bounded rate, so at a peak they would feed it more slowly than ordering does.
+        // Blocks come from one source at a bounded rate, so at a peak they would feed it more slowly than ordering
+        // does.
         boolean gainsByStandingAside = voting.isStrained() && !status.isAtPeak();
         stance.look(
                 status.executedHeight(),

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param operationCount all operations up to `executedHeight`
 /// @param work the [Work] up to `executedHeight`
 /// @param roster as of `executedHeight`
-/// @param isAtPeak whether this node was executing at the rate of a [Peak]
+/// @param isAtPeak whether the ledger was at a [Peak] at `executedHeight`
 public record FollowerStatus(
         Phase phase,
         long executedHeight,

@@ -35,7 +35,7 @@ final class Pipeline {
     private final List<FollowerListener> listeners;
     private final StateReads reads;
     private final Speculation speculation;
-    private final Peak peak;
+    private final Peak peak = new Peak();
     private final Deque<ExecutedBlock> uncertified = new ArrayDeque<>();
     private final NavigableMap<Long, Certificate<Commit>> early = new TreeMap<>();
     /// Final blocks that wait for the block log to catch up. Ordering hands over only so many beyond the last executed.
@@ -55,7 +55,6 @@ final class Pipeline {
         this.listeners = listeners;
         this.reads = new StateReads(follower);
         this.speculation = new Speculation(follower, listeners, () -> ledger);
-        this.peak = new Peak(follower.loop().nanoTime());
         this.status = FollowerStatus.without(Phase.LOADING, follower.genesis().roster());
     }
 
@@ -219,7 +218,7 @@ final class Pipeline {
 
     private void executed(Ledger state, ExecutedBlock block, boolean catchingUp) {
         uncertified.addLast(block);
-        peak.executed(block.block().sizeBytes(), follower.loop().nanoTime());
+        peak.executed(block.block().sizeBytes(), block.commit().timeMillis());
         publish(state);
         listeners.forEach(listener -> listener.executed(block));
         snapshotter.executed(state, catchingUp || follower.defersSnapshots());
@@ -290,7 +289,7 @@ final class Pipeline {
                 state.operationCount(),
                 Work.of(state),
                 state.roster(),
-                peak.isOn(follower.loop().nanoTime()),
+                peak.isOn(),
                 null);
     }
 }

@@ -1,6 +1,7 @@
 package meridian.replica.follower;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import meridian.protocol.operation.Operations;
@@ -9,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class PeakTest {
     private static final int BLOCKS_PER_SECOND = 100;
 
-    private final Peak peak = new Peak(0);
-    private long nowNanos;
+    private final Peak peak = new Peak();
+    private long ledgerMillis;
 
     @Test
     void theBacklogAfterAFailedLeaderIsNoPeak() {
@@ -26,12 +27,18 @@ class PeakTest {
         assertTrue(blocksAtAPeak(0, 500) <= 50);
     }
 
+    @Test
+    void ledgerTimeThatStandsStillMakesNoPeak() {
+        for (int i = 0; i < 10_000; i++) peak.executed(400 * Operations.TRANSFER_BYTES, 1);
+        assertFalse(peak.isOn());
+    }
+
     private int blocksAtAPeak(int transfersPerSecond, int blocks) {
         int count = 0;
         for (int i = 0; i < blocks; i++) {
-            nowNanos += 1_000_000_000 / BLOCKS_PER_SECOND;
-            peak.executed(transfersPerSecond / BLOCKS_PER_SECOND * Operations.TRANSFER_BYTES, nowNanos);
-            if (peak.isOn(nowNanos)) count++;
+            ledgerMillis += 1000 / BLOCKS_PER_SECOND;
+            peak.executed(transfersPerSecond / BLOCKS_PER_SECOND * Operations.TRANSFER_BYTES, ledgerMillis);
+            if (peak.isOn()) count++;
         }
         return count;
     }

@@ -3,6 +3,7 @@ package meridian.testkit.catchup;
 import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
@@ -31,7 +32,7 @@ class PeakLoadTest {
     private boolean isFlooding = true;
 
     @Test
-    void aMemberKeepsNoUndoAtAPeakAndBanksAreStillAnswered() {
+    void atAPeakAMemberKeepsNoUndoAndDoesNotStandAsideForAHiccup() {
         SimAccount alice = consortium.accountHolding(100);
         SimAccount bob = consortium.accountHolding(0);
         flood();
@@ -41,8 +42,12 @@ class PeakLoadTest {
         consortium.awaitCertificate(alice.pay(bob, 1));
         assertEquals(speculated, member.speculatedBlocks());
 
+        member.holdUp("execution", ofMillis(400));
+        member.holdUp("ordering", ofMillis(150));
+        assertFalse(consortium.runUntil(ofMillis(450), member.replica().catchup()::isAside));
+
         isFlooding = false;
-        consortium.within(ofMillis(1000)).await("its end", () -> !isAtPeak());
+        consortium.within(ofMillis(800)).await("its end", () -> !isAtPeak());
         consortium.awaitCertificate(alice.pay(bob, 1));
         assertTrue(member.speculatedBlocks() > speculated);
     }

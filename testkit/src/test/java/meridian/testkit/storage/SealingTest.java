@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.ObjectStore;
+import meridian.replica.archive.Upkeep;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.HeightRange;
@@ -136,6 +137,18 @@ class SealingTest {
         rig.run(4).assertHolds(node.records);
         assertEquals(0, rig.upkeep.status().sealedBytes());
         assertNull(rig.upkeep.status().storeFailure());
+    }
+
+    @Test
+    void aMemberPutsSealingOffAtAPeakWhileItsDiskHasRoom() throws IOException {
+        Released node = released(RELEASE);
+        var atPeak = new Upkeep.Terms(Long.MAX_VALUE, 0, true, true, true);
+        ArchiveRig rig = node.open(null).run(3, atPeak);
+        assertEquals(0, rig.upkeep.status().sealedBytes());
+
+        node.volume.fillLeaving(rig.upkeep.status().logBytes() - 1);
+        assertTrue(rig.run(3, atPeak).upkeep.status().sealedBytes() > 0);
+        rig.assertHolds(node.records);
     }
 
     @Test
