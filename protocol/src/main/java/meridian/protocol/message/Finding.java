@@ -51,7 +51,7 @@ public sealed interface Finding extends Writable {
         public static final int PAGE_BYTES = 1 << 20;
 
         public record Link(Batch batch, BatchResult result, Outcomes outcomes) implements Writable {
-            static Link read(Reader in) {
+            public static Link read(Reader in) {
                 return new Link(Batch.read(in), BatchResult.read(in), Outcomes.read(in));
             }
 

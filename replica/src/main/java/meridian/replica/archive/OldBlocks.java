@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.port.ObjectStoreException;
+import meridian.replica.archive.FrameTable.Extract;
 import meridian.replica.archive.FrameTable.Frame;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.packing.PackedBlocks;
@@ -76,16 +77,17 @@ public final class OldBlocks implements BlockReader {
         return inLog;
     }
 
-    /// A bank's batches from this height on, as far as one read goes, or null if the height cannot be read. Of a
-    /// sealed frame only that bank's share is unpacked.
+    /// A bank's batches from this height on, as far as one read goes, or null if the height cannot be read. A small
+    /// bank's come from a segment's extract. Of a frame, only that bank's share is unpacked.
     public @Nullable Stretch batchesOf(int bank, long height) {
         Place place = placeOf(height);
+        byte[] extract = place == null ? null : extractOf(bank, place.entry);
+        if (place != null && extract != null) {
+            return stretch(Extracts.batchesIn(extract), height, place.entry.segment().last());
+        }
         byte[] packed = place == null ? null : fetch(place);
         if (place != null && packed != null) {
-            List<Link> batches = PackedBlocks.batchesOf(bank, packed).stream()
-                    .filter(link -> link.result().height() >= height)
-                    .toList();
-            return new Stretch(batches, place.frame.heights().last());
+            return stretch(PackedBlocks.batchesOf(bank, packed), height, place.frame.heights().last());
         }
         byte[] record = log.read(height);
         return record == null ? null : new Stretch(StoredBlock.batchesOf(bank, record), height);
@@ -110,6 +112,16 @@ public final class OldBlocks implements BlockReader {
                 .toList();
     }
 
+    private static Stretch stretch(List<Link> batches, long firstHeight, long lastHeight) {
+        return new Stretch(batches.stream().filter(link -> link.result().height() >= firstHeight).toList(), lastHeight);
+    }
+
+    private byte @Nullable [] extractOf(int bank, Entry entry) {
+        FrameTable table = tableOf(entry);
+        Extract extract = table == null ? null : table.extractOf(bank).orElse(null);
+        return extract == null ? null : attempt(entry, bytes -> bytes.part(extract));
+    }
+
     private static byte[] recordAt(long height, Frame frame, List<byte[]> records) {
         return records.get((int) (height - frame.heights().first()));
     }
@@ -129,7 +141,7 @@ public final class OldBlocks implements BlockReader {
     }
 
     private byte @Nullable [] fetch(Place place) {
-        return attempt(place.entry, bytes -> bytes.frame(place.frame));
+        return attempt(place.entry, bytes -> bytes.part(place.frame));
     }
 
     private interface Reading<T> {

@@ -3,7 +3,7 @@ package meridian.replica.archive;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Reader;
-import meridian.replica.archive.FrameTable.Frame;
+import meridian.replica.archive.FrameTable.Part;
 import org.jspecify.annotations.Nullable;
 
 /// One copy of a segment, of which nothing is believed before it matches its hash.
@@ -23,25 +23,25 @@ interface SegmentBytes<E extends Exception> {
     }
 
     /// Null if it is damaged.
-    default byte @Nullable [] frame(Frame frame) throws E {
-        return checked(frame.offset(), frame.bytes(), frame.hash());
+    default byte @Nullable [] part(Part part) throws E {
+        return checked(part.offset(), part.bytes(), part.hash());
     }
 
     /// Reads all of it, and unpacks nothing.
     default boolean isIntact(SealedSegment segment) throws E {
         FrameTable table = table(segment);
         if (table == null) return false;
-        for (List<Frame> left = table.frames(); !left.isEmpty(); ) {
+        for (List<Part> left = table.parts(); !left.isEmpty(); ) {
             long start = left.getFirst().offset();
-            List<Frame> run = left.stream()
-                    .takeWhile(frame -> frame.offset() - start < RUN_BYTES)
+            List<Part> run = left.stream()
+                    .takeWhile(part -> part.offset() - start < RUN_BYTES)
                     .toList();
             int length = (int) (run.getLast().offset() - start) + run.getLast().bytes();
             byte[] bytes = unchecked(start, length);
             if (bytes == null || bytes.length != length) return false;
-            for (Frame frame : run) {
-                Hash hash = FrameTable.hashOf(bytes, (int) (frame.offset() - start), frame.bytes());
-                if (!hash.equals(frame.hash())) return false;
+            for (Part part : run) {
+                Hash hash = FrameTable.hashOf(bytes, (int) (part.offset() - start), part.bytes());
+                if (!hash.equals(part.hash())) return false;
             }
             left = left.subList(run.size(), left.size());
         }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
+import meridian.replica.archive.FrameTable.Extract;
 import meridian.replica.archive.FrameTable.Frame;
 import meridian.replica.packing.PackedBlocks;
 import meridian.replica.port.Disk;
@@ -21,6 +22,7 @@ final class SegmentWriter implements AutoCloseable {
     private final Disk.File file;
     private final long first;
     private final List<Frame> frames = new ArrayList<>();
+    private final Extracts extracts = new Extracts();
     private long next;
     private long end;
     private long synced;
@@ -55,6 +57,7 @@ final class SegmentWriter implements AutoCloseable {
                 packed.length,
                 FrameTable.hashOf(packed),
                 records.stream().map(StoredBlock::topicsIn).reduce(Topics.NONE, Topics::with)));
+        extracts.add(packed, frames.getLast().topics());
         next += records.size();
         recordBytes += records.stream().mapToLong(record -> record.length).sum();
         append(packed);
@@ -65,7 +68,12 @@ final class SegmentWriter implements AutoCloseable {
 
     /// Completes and syncs the file, which must have a frame.
     SealedSegment finish() {
-        byte[] table = new FrameTable(frames).encoded();
+        var placed = new ArrayList<Extract>();
+        extracts.finish().forEach((bank, bytes) -> {
+            placed.add(new Extract(bank, end, bytes.length, FrameTable.hashOf(bytes)));
+            append(bytes);
+        });
+        byte[] table = new FrameTable(frames, placed).encoded();
         var segment = new SealedSegment(
                 new HeightRange(first, next - 1),
                 recordBytes,

@@ -36,6 +36,11 @@ public record Topics(BitSet bits) implements Writable {
         return bits.get(topic);
     }
 
+    /// The banks whose chains are among them.
+    public int[] chains() {
+        return bits.stream().filter(topic -> topic % 2 == 0).map(topic -> topic / 2).toArray();
+    }
+
     public Topics with(Topics more) {
         var union = (BitSet) bits.clone();
         union.or(more.bits);

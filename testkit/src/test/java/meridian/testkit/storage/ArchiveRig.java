@@ -48,14 +48,18 @@ public final class ArchiveRig implements Platform, Loop {
     }
 
     ArchiveRig(Genesis genesis, Disk disk, @Nullable ObjectStore objects, Signer identity) {
+        this(genesis, disk, objects, identity, LOG_SEGMENT_BYTES);
+    }
+
+    ArchiveRig(Genesis genesis, Disk disk, @Nullable ObjectStore objects, Signer identity, int logSegmentBytes) {
         this.disk = disk;
         this.objects = objects;
-        var settings = new StorageSettings(StorageSettings.Retention.KEEP, LOG_SEGMENT_BYTES, 0, 0);
+        var settings = new StorageSettings(StorageSettings.Retention.KEEP, logSegmentBytes, 0, 0);
         store = new BlockStore(this, settings, _ -> {});
         archive = new Archive(this, store);
         archive.open(EpochChain.of(genesis, Ed25519.SCHEME));
         var owner = new Upkeep.Owner("standby-1", genesis.domain(Ed25519.SCHEME), identity);
-        upkeep = new Upkeep(this, store, archive, settings, owner, LOG_SEGMENT_BYTES);
+        upkeep = new Upkeep(this, store, archive, settings, owner, logSegmentBytes);
     }
 
     /// Lets it seal, upload and scan for some seconds.

@@ -38,6 +38,7 @@ public final class SimBucket {
     private final Dice dice;
     private Fault fault = Fault.NONE;
     private long reads;
+    private long readBytes;
 
     public SimBucket(Dice dice) {
         this.dice = dice;
@@ -54,6 +55,10 @@ public final class SimBucket {
 
     public long reads() {
         return reads;
+    }
+
+    public long readBytes() {
+        return readBytes;
     }
 
     /// Flips a bit in one of the objects whose name matches. Returns whether there was one.
@@ -108,6 +113,7 @@ public final class SimBucket {
             if (whole == null) return null;
             int from = (int) Math.min(offset, whole.length);
             byte[] bytes = Arrays.copyOfRange(whole, from, (int) Math.min(offset + maxLength, whole.length));
+            readBytes += bytes.length;
             if (fault != Fault.LYING) return bytes;
             return switch (dice.nextInt(3)) {
                 case 0 -> null;
