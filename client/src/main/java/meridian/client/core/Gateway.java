@@ -152,6 +152,7 @@ public final class Gateway implements Receiver {
     /// The same, for a caller who says which certificate to wait for.
     public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Await await, Duration timeout) {
         var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout));
+        environment.store().foresee(packed);
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();
     }

@@ -27,6 +27,10 @@ public interface GatewayStore {
     @Nullable
     Entry find(long idHigh, long idLow, byte[] attempt, int start, int end);
 
+    /// A hint, from any thread, that these operations are on their way to the loop. An index that must ask its disk
+    /// begins now, so that the loop does not wait for one caller's ids after another's.
+    default void foresee(byte[] packed) {}
+
     /// A hint that these ids are about to be looked for. Each costs a wait for memory, and a tight loop over many lets
     /// those waits overlap.
     ///

@@ -11,6 +11,9 @@ import meridian.client.core.IdHash;
 final class IdFilter {
     private static final int BITS_WHEN_BUILT = 40;
     private static final int BITS_WHEN_FULL = 20;
+    /// Below this, one new id in a hundred passes.
+    private static final int BITS_WHEN_CROWDED = 12;
+
     private static final int LEAST_WORDS = 1 << 14;
 
     /// 256 MB, or an eighth of the heap. A filter that cannot grow sends more ids on to RocksDB, and stays right.
@@ -28,6 +31,10 @@ final class IdFilter {
 
     boolean isOutgrown(long ids) {
         return words.length < MOST_WORDS && ids * BITS_WHEN_FULL > (long) words.length * Long.SIZE;
+    }
+
+    boolean isCrowded(long ids) {
+        return ids * BITS_WHEN_CROWDED > (long) words.length * Long.SIZE;
     }
 
     /// Takes an [IdHash].

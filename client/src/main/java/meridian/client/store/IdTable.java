@@ -24,9 +24,11 @@ import org.rocksdb.RocksDBException;
 final class IdTable implements AutoCloseable {
     private static final int LEAST_RUN_IDS = 1 << 10;
     private static final int MOST_RUN_IDS = 1 << 18;
+    private static final int LEAST_WORTH_SHARING = 32;
+    private static final int MOST_FORESEEN = 512;
 
     private final StoredIds stored;
-    private final Preloaded preloaded;
+    private final Lookahead lookahead;
     private final Executor storing;
     private final long salt;
     private final IdRecords forFinding;
@@ -59,7 +61,7 @@ final class IdTable implements AutoCloseable {
 
     private IdTable(StoredIds stored, RocksResources resources, IndexSummary summary) {
         this.stored = stored;
-        preloaded = new Preloaded(stored);
+        lookahead = new Lookahead(stored, resources.lookingAhead());
         this.storing = resources.storing();
         this.summary = summary;
         sealed = summary;
@@ -95,19 +97,26 @@ final class IdTable implements AutoCloseable {
     Entry find(long high, long low, byte[] attempt, int start, int end) throws RocksDBException {
         if (damage != null) throw damage;
         long hash = IdHash.of(salt, high, low);
-        boolean isKnown = mayHold(hash) && (preloaded.load(forFinding, high, low) || load(forFinding, hash, high, low));
+        // A run leaves the recent ones only after RocksDB has it, so they are asked first.
+        boolean isKnown = mayHold(hash) && (loadRecent(forFinding, hash, high, low) || lookahead.load(forFinding, high, low));
         return isKnown ? forFinding.decode(attempt, start, end) : null;
+    }
+
+    /// See [meridian.client.core.GatewayStore#foresee].
+    void foresee(byte[] packed) {
+        if (!needsRocksOften()) return;
+        var operation = new OperationCursor(0, packed);
+        for (int i = 0; i < MOST_FORESEEN && operation.next(); i++) want(operation.idHigh(), operation.idLow());
     }
 
     /// See [meridian.client.core.GatewayStore#expect].
     void expect(long[] ids, int count) {
         IdFilter current = filter;
-        if (current == null) return;
-        current.prefetch(salt, ids, count);
-        for (int i = 0; i < 2 * count; i += 2) {
-            if (current.mayHold(IdHash.of(salt, ids[i], ids[i + 1]))) preloaded.want(ids[i], ids[i + 1]);
-        }
-        preloaded.fetch();
+        if (current != null) current.prefetch(salt, ids, count);
+        int likely = 0;
+        for (int i = 0; i < 2 * count; i += 2) likely += mayHold(IdHash.of(salt, ids[i], ids[i + 1])) ? 1 : 0;
+        if (likely < (needsRocksOften() ? 2 : LEAST_WORTH_SHARING)) return;
+        for (int i = 0; i < 2 * count; i += 2) want(ids[i], ids[i + 1]);
     }
 
     synchronized void write(List<Addition> additions) throws RocksDBException {
@@ -148,6 +157,7 @@ final class IdTable implements AutoCloseable {
             // The write that met this failure has reported it.
         }
         lastStored.handle((_, _) -> true).join();
+        lookahead.close();
         stored.close();
     }
 
@@ -180,7 +190,16 @@ final class IdTable implements AutoCloseable {
 
     /// The filter does not have the ids of the addition that is being made.
     private boolean isKnown(RecentIds run, long hash, long high, long low) throws RocksDBException {
-        return run.find(hash, high, low) != RecentIds.ABSENT || (mayHold(hash) && load(forWriting, hash, high, low));
+        return run.find(hash, high, low) != RecentIds.ABSENT || (mayHold(hash) && (loadRecent(forWriting, hash, high, low) || stored.load(forWriting, high, low)));
+    }
+
+    private boolean needsRocksOften() {
+        IdFilter current = filter;
+        return current == null || current.isCrowded(summary.ids());
+    }
+
+    private void want(long high, long low) {
+        if (mayHold(IdHash.of(salt, high, low))) lookahead.want(high, low);
     }
 
     private boolean mayHold(long hash) {
@@ -188,14 +207,14 @@ final class IdTable implements AutoCloseable {
         return current == null || current.mayHold(hash);
     }
 
-    private boolean load(IdRecords records, long hash, long high, long low) throws RocksDBException {
+    private boolean loadRecent(IdRecords records, long hash, long high, long low) {
         for (RecentIds run : recent) {
             int number = run.find(hash, high, low);
             if (number == RecentIds.ABSENT) continue;
             records.record(run, number);
             return true;
         }
-        return stored.load(records, high, low);
+        return false;
     }
 
     /// Sends the newest run on its way to RocksDB, and waits if two are on theirs already.

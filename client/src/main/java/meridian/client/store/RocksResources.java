@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
@@ -34,6 +37,11 @@ public final class RocksResources implements AutoCloseable {
 
     private static final int STORING_THREADS = 4;
 
+    /// They mostly wait for the disk, and exist only while they are needed.
+    private static final int LOOKAHEAD_THREADS = 32;
+
+    private static final int LOOKAHEAD_QUEUE = 1 << 14;
+
     static {
         loadLibrary();
     }
@@ -42,6 +50,17 @@ public final class RocksResources implements AutoCloseable {
     private final WriteBufferManager writeBuffers = new WriteBufferManager(ALL_WRITE_BUFFERS_BYTES, cache);
     private final ExecutorService storing = Executors.newFixedThreadPool(
             STORING_THREADS, Thread.ofPlatform().name("id-store-", 1).daemon().factory());
+
+    /// A lookup that it drops is made by the thread that needs it.
+    private final ThreadPoolExecutor lookingAhead = new ThreadPoolExecutor(
+            LOOKAHEAD_THREADS,
+            LOOKAHEAD_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(LOOKAHEAD_QUEUE),
+            Thread.ofPlatform().name("id-lookup-", 1).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
     private final BloomFilter filter = new BloomFilter(10);
 
     /// Random keys make every file overlap every other, so merging runs of like size rewrites far less than levels
@@ -82,6 +101,7 @@ public final class RocksResources implements AutoCloseable {
             .setKeepLogFileNum(2);
 
     public RocksResources() {
+        lookingAhead.allowCoreThreadTimeOut(true);
         int cores = Runtime.getRuntime().availableProcessors();
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 2, 3, 8), Priority.LOW);
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 4, 1, 4), Priority.HIGH);
@@ -96,9 +116,14 @@ public final class RocksResources implements AutoCloseable {
         return storing;
     }
 
+    Executor lookingAhead() {
+        return lookingAhead;
+    }
+
     /// Only after every index has been closed.
     @Override
     public void close() {
+        lookingAhead.close();
         storing.close();
         options.close();
         compaction.close();

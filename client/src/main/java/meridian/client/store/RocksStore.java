@@ -167,6 +167,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
+    public void foresee(byte[] packed) {
+        IdTable current = readable;
+        if (current != null) current.foresee(packed);
+    }
+
+    @Override
     public void expect(long[] ids, int count) {
         IdTable current = readable;
         if (current != null) current.expect(ids, count);

@@ -2,6 +2,7 @@ package meridian.client.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import meridian.client.core.GatewayStore.DamagedIndexException;
 import meridian.client.core.IdHash;
@@ -29,6 +30,8 @@ final class StoredIds implements AutoCloseable {
     private final RocksDB database;
     private final ReadOptions readOptions = new ReadOptions();
     private final ReadOptions scanOptions = new ReadOptions().setFillCache(false);
+
+    private final AtomicLong writes = new AtomicLong();
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), folder.toString());
@@ -58,6 +61,11 @@ final class StoredIds implements AutoCloseable {
         return summaryOf(database);
     }
 
+    /// How many writes have ended. A read that begins later sees them.
+    long writes() {
+        return writes.get();
+    }
+
     /// Says whether the id is here, and if so leaves its record in `records`.
     boolean load(IdRecords records, long high, long low) throws RocksDBException {
         return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
@@ -79,6 +87,7 @@ final class StoredIds implements AutoCloseable {
             HashLog.append(batch, ids.idsBefore(), ids.hashesFrom(0));
             batch.put(IndexSummary.KEY, summary.encoded());
             database.write(unlogged, batch);
+            writes.incrementAndGet();
             database.flush(soon);
         }
     }

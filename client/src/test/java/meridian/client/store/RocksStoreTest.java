@@ -12,6 +12,7 @@ import static meridian.client.store.SampleIds.marker;
 import static meridian.client.store.SampleIds.transfer;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -91,6 +92,22 @@ class RocksStoreTest {
 
             for (int i = 0; i < 300; i++) assertKnown(store, ids[2 * i + 1]);
             for (int i = 300; i < 400; i++) assertNull(find(store, ids[2 * i + 1], 1));
+        }
+    }
+
+    @Test
+    void anIdThatWasAbsentWhenItWasLookedUpAheadIsFoundOnceItIsStored() throws RocksDBException {
+        try (var stored = new StoredIds(resources, data);
+                var lookahead = new Lookahead(stored, Runnable::run)) {
+            var records = new IdRecords(0);
+            lookahead.want(0, 7);
+            lookahead.want(0, 8);
+            var run = new RecentIds(0, 1);
+            run.add(IdHash.of(0, 0, 7), 0, 7, 0, 0, 1);
+            stored.write(run, new IndexSummary(LEDGER, BANK, 0, 1, marker(1, 1)), records);
+
+            assertTrue(lookahead.load(records, 0, 7));
+            assertFalse(lookahead.load(records, 0, 8));
         }
     }
 
