@@ -146,6 +146,7 @@ final class BackupRestore {
     private Set<Hash> fetch(Manifest manifest) throws IOException, ExecutionException, InterruptedException {
         Claim claim = shelf.newClaim();
         boolean isClaimed = attempt(() -> claim.publish(manifest));
+        if (threads.isShutdown()) throw new InterruptedException("it was given up while the store hung");
         prepareDraft(manifest);
         List<Piece> pieces = manifest.pieces();
         var fetches = new ArrayList<Future<Boolean>>();
