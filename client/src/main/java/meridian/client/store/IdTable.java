@@ -98,7 +98,8 @@ final class IdTable implements AutoCloseable {
         if (damage != null) throw damage;
         long hash = IdHash.of(salt, high, low);
         // A run leaves the recent ones only after RocksDB has it, so they are asked first.
-        boolean isKnown = mayHold(hash) && (loadRecent(forFinding, hash, high, low) || lookahead.load(forFinding, high, low));
+        boolean isKnown =
+                mayHold(hash) && (loadRecent(forFinding, hash, high, low) || lookahead.load(forFinding, high, low));
         return isKnown ? forFinding.decode(attempt, start, end) : null;
     }
 
@@ -190,7 +191,8 @@ final class IdTable implements AutoCloseable {
 
     /// The filter does not have the ids of the addition that is being made.
     private boolean isKnown(RecentIds run, long hash, long high, long low) throws RocksDBException {
-        return run.find(hash, high, low) != RecentIds.ABSENT || (mayHold(hash) && (loadRecent(forWriting, hash, high, low) || stored.load(forWriting, high, low)));
+        return run.find(hash, high, low) != RecentIds.ABSENT
+                || (mayHold(hash) && (loadRecent(forWriting, hash, high, low) || stored.load(forWriting, high, low)));
     }
 
     private boolean needsRocksOften() {

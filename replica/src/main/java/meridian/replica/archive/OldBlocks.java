@@ -83,11 +83,15 @@ public final class OldBlocks implements BlockReader {
         Place place = placeOf(height);
         byte[] extract = place == null ? null : extractOf(bank, place.entry);
         if (place != null && extract != null) {
-            return stretch(Extracts.batchesIn(extract), height, place.entry.segment().last());
+            return stretch(
+                    Extracts.batchesIn(extract), height, place.entry.segment().last());
         }
         byte[] packed = place == null ? null : fetch(place);
         if (place != null && packed != null) {
-            return stretch(PackedBlocks.batchesOf(bank, packed), height, place.frame.heights().last());
+            return stretch(
+                    PackedBlocks.batchesOf(bank, packed),
+                    height,
+                    place.frame.heights().last());
         }
         byte[] record = log.read(height);
         return record == null ? null : new Stretch(StoredBlock.batchesOf(bank, record), height);
@@ -113,7 +117,11 @@ public final class OldBlocks implements BlockReader {
     }
 
     private static Stretch stretch(List<Link> batches, long firstHeight, long lastHeight) {
-        return new Stretch(batches.stream().filter(link -> link.result().height() >= firstHeight).toList(), lastHeight);
+        return new Stretch(
+                batches.stream()
+                        .filter(link -> link.result().height() >= firstHeight)
+                        .toList(),
+                lastHeight);
     }
 
     private byte @Nullable [] extractOf(int bank, Entry entry) {

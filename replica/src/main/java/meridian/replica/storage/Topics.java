@@ -38,7 +38,10 @@ public record Topics(BitSet bits) implements Writable {
 
     /// The banks whose chains are among them.
     public int[] chains() {
-        return bits.stream().filter(topic -> topic % 2 == 0).map(topic -> topic / 2).toArray();
+        return bits.stream()
+                .filter(topic -> topic % 2 == 0)
+                .map(topic -> topic / 2)
+                .toArray();
     }
 
     public Topics with(Topics more) {

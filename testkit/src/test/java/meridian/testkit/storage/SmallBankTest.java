@@ -42,7 +42,9 @@ class SmallBankTest {
                 links.addAll(stretch.batches());
                 height = stretch.lastHeight() + 1;
             }
-            return links.stream().filter(link -> link.result().height() <= sealedHeight).toList();
+            return links.stream()
+                    .filter(link -> link.result().height() <= sealedHeight)
+                    .toList();
         }
 
         List<Link> trueBatchesOf(int bank) {
@@ -104,7 +106,8 @@ class SmallBankTest {
         rig.store.sync();
         rig.run(10);
         assertNull(rig.store.log().read(BLOCKS / 2), "it has been sealed");
-        return new History(rig, bucket, records, rig.store.log().ranges().getFirst().first() - 1);
+        return new History(
+                rig, bucket, records, rig.store.log().ranges().getFirst().first() - 1);
     }
 
     private Batch batch(Workbench bench, int bank, int transfers) {
