@@ -77,7 +77,7 @@ final class LeaderWatch {
         this.heartbeats = heartbeats;
         countedNanos = seat.now();
         turn = newTurn(0);
-        doubts = new Doubts(node.timing(), seat.committee().faults());
+        doubts = newDoubts();
     }
 
     void enteredView() {
@@ -90,7 +90,7 @@ final class LeaderWatch {
         checkedHeight = 0;
         fault = null;
         votedHeights.clear();
-        doubts = new Doubts(node.timing(), seat.committee().faults());
+        doubts = newDoubts();
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
         if (node.timeouts().failedViews() > seat.committee().faults())
@@ -112,6 +112,10 @@ final class LeaderWatch {
         LOG.log(
                 Level.INFO,
                 "view " + view + " ended in the turn of " + seat.peer(timed).name() + ": " + why);
+    }
+
+    private Doubts newDoubts() {
+        return new Doubts(node.timing(), seat.committee().faults(), seat.index(), node.timeouts()::roundTripNanos);
     }
 
     private Turn newTurn(long quietNanos) {
@@ -237,7 +241,8 @@ final class LeaderWatch {
 
     /// The look comes behind all that has arrived meanwhile, and allows for its own lateness.
     private void awaitSilence() {
-        OptionalLong deadline = silenceDeadline();
+        OptionalLong ripening = doubts.ripeningNanos(seat.now());
+        OptionalLong deadline = ripening.isPresent() ? ripening : silenceDeadline();
         if (awaitsSilence || deadline.isEmpty() || deadline.getAsLong() - seat.now() <= 0) return;
         awaitsSilence = true;
         seat.after(
@@ -251,11 +256,12 @@ final class LeaderWatch {
                 }));
     }
 
+    /// When to give notice that the leader is silent.
     private OptionalLong silenceDeadline() {
         long nowNanos = seat.now();
         return node.load().isCongested(nowNanos)
                 ? OptionalLong.empty()
-                : node.silence().deadlineNanos(node.load().lagNanos(nowNanos));
+                : node.silence().deadlineNanos(node.load().lagNanos(nowNanos) - doubts.noticeNanos());
     }
 
     void judge() {
@@ -274,7 +280,7 @@ final class LeaderWatch {
     void raise(Doubt found) {
         long nowNanos = seat.now();
         if (blamed == Committee.NO_SEAT || doubts.of(seat.index(), nowNanos) == Doubt.NONE) blamed = blame(found);
-        doubts.found(seat.index(), found, nowNanos);
+        doubts.found(found, nowNanos);
         heartbeats.say(doubts.of(seat.index(), nowNanos));
         if (!doubts.endTheView(consensus.nullifiers(), nowNanos)) return;
         if (cause == Doubt.NONE) cause = doubts.cause(nowNanos);

@@ -11,7 +11,8 @@ import meridian.replica.timing.Timing;
 import org.junit.jupiter.api.Test;
 
 class DoubtsTest {
-    private final Doubts doubts = new Doubts(Timing.DEFAULT, 2);
+    private final Doubts doubts = new Doubts(Timing.DEFAULT, 2, 0, () -> 0);
+    private final Doubts farApart = new Doubts(Timing.DEFAULT, 2, 0, () -> 20 * MILLI);
 
     @Test
     void itTakesMoreThanFAtOnce() {
@@ -26,12 +27,29 @@ class DoubtsTest {
 
     @Test
     void onlyASilenceIsWithdrawnAtOnce() {
-        doubts.found(1, Doubt.SILENT, 0);
-        doubts.found(2, Doubt.WITHHOLDING, 0);
-        doubts.found(1, Doubt.NONE, MILLI);
-        doubts.found(2, Doubt.NONE, MILLI);
-        assertEquals(Doubt.NONE, doubts.of(1, MILLI));
-        assertEquals(Doubt.WITHHOLDING, doubts.of(2, MILLI));
+        doubts.found(Doubt.SILENT, 0);
+        doubts.found(Doubt.NONE, MILLI);
+        assertEquals(Doubt.NONE, doubts.of(0, MILLI));
+        doubts.found(Doubt.WITHHOLDING, MILLI);
+        doubts.found(Doubt.NONE, 2 * MILLI);
+        assertEquals(Doubt.WITHHOLDING, doubts.of(0, 2 * MILLI));
+    }
+
+    @Test
+    void noticesOfASilenceCountOnceThisMembersOwnHasRunOut() {
+        farApart.found(Doubt.SILENT, 0);
+        farApart.heard(1, Doubt.SILENT, 9 * MILLI);
+        farApart.heard(2, Doubt.SILENT, 9 * MILLI);
+        farApart.found(Doubt.SILENT, 9 * MILLI);
+        assertFalse(farApart.endTheView(Set.of(), 9 * MILLI));
+        assertTrue(farApart.endTheView(Set.of(), 10 * MILLI));
+    }
+
+    @Test
+    void aMemberThatHearsTheLeaderWaitsForTheNoticesToBeWithdrawn() {
+        for (int seat = 1; seat <= 3; seat++) farApart.heard(seat, Doubt.SILENT, 0);
+        assertFalse(farApart.endTheView(Set.of(), 9 * MILLI));
+        assertTrue(farApart.endTheView(Set.of(), 10 * MILLI));
     }
 
     @Test

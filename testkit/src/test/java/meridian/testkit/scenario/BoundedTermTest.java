@@ -199,6 +199,49 @@ class BoundedTermTest {
         assertTrue(doubts.size() > 2 && slowest.compareTo(ofMillis(32)) < 0, slowest::toString);
     }
 
+    /// The last words take a trip and the silence 30 ms. A further trip for the doubts would make it 50.
+    @Test
+    void doubtsTravelWhileASilenceRunsOut() {
+        consortium.startTraffic(200);
+        consortium.runFor(ofMillis(500));
+        SimNode leader = consortium.leader();
+        var lastWords = new ArrayList<Duration>();
+        var nullified = new HashMap<String, Duration>();
+        consortium.network().tap((machine, message) -> {
+            if (machine.equals(leader.name()) && message instanceof ConsensusMessage) lastWords.add(consortium.now());
+            if (message instanceof ConsensusMessage.Nullified) nullified.putIfAbsent(machine, consortium.now());
+        });
+        consortium.runFor(ofMillis(20));
+        leader.pause();
+        consortium.await("another view", () -> consortium.view() > 1);
+
+        long prompt = nullified.values().stream()
+                .filter(at -> at.minus(lastWords.getLast()).compareTo(ofMillis(46)) < 0)
+                .count();
+        assertTrue(prompt >= consortium.committee().quorum(), nullified + " after " + lastWords.getLast());
+    }
+
+    @Test
+    void aPauseThatEndsWithinTheNoticeDeposesNobody() {
+        consortium.startTraffic(200);
+        consortium.runFor(ofMillis(500));
+        SimNode leader = consortium.leader();
+        var speakers = new ArrayList<String>();
+        var doubters = new TreeSet<String>();
+        consortium.network().tap((machine, message) -> {
+            if (message instanceof Proposal) speakers.add(machine);
+            if (message instanceof Heartbeat beat && beat.suspects()) doubters.add(machine);
+        });
+        consortium.await("a proposal", () -> speakers.contains(leader.name()));
+        leader.pause();
+        consortium.runFor(ofMillis(27));
+        leader.resume();
+        consortium.runFor(ofMillis(200));
+
+        assertTrue(doubters.size() > consortium.committee().faults(), doubters::toString);
+        assertEquals(1, consortium.view());
+    }
+
     @Test
     void aPauseOfEveryMemberAtOnceDeposesNobody() {
         consortium.startTraffic(50);
