@@ -5,6 +5,7 @@ import java.lang.System.Logger.Level;
 import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
+import meridian.server.process.OwnClasses;
 import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
@@ -21,6 +22,7 @@ public final class GatewayMain {
     public static void main(String[] arguments) throws InterruptedException {
         Launch.serve(arguments, launch -> {
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
+            OwnClasses.initializeForGateway();
             JsonLog.install(settings.name());
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));

@@ -7,6 +7,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Role;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
+import meridian.server.process.OwnClasses;
 import meridian.server.process.Preload;
 import meridian.server.process.SettingsFile;
 import meridian.transport.process.Fatal;
@@ -29,6 +30,7 @@ public final class NodeMain {
                 ReadAhead.start(data);
                 return read.withData(data);
             });
+            OwnClasses.initializeForNode();
             JsonLog.install(settings.name());
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);

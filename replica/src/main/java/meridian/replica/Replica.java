@@ -146,16 +146,18 @@ public final class Replica implements Part {
 
         @Override
         public void executed(ExecutedBlock block) {
-            long enacted = block.block().header().acts().isEmpty()
-                    ? 0
-                    : block.membership().enactments().stream()
-                            .filter(enactment -> enactment.at().height() == block.height())
-                            .count();
+            long enacted = block.block().header().acts().isEmpty() ? 0 : countEnacted(block);
             ordering.executed(
                     new Standing(block.commit(), block.banks(), block.roster()),
                     block.block().header(),
                     Waste.of(block.block(), block.batchResults(), (int) enacted, block.banks(), block.roster()),
                     block::batchProofs);
+        }
+
+        private static long countEnacted(ExecutedBlock block) {
+            return block.membership().enactments().stream()
+                    .filter(enactment -> enactment.at().height() == block.height())
+                    .count();
         }
 
         @Override

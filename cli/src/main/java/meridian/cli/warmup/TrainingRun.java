@@ -2,7 +2,6 @@ package meridian.cli.warmup;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,8 +16,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Main;
@@ -34,6 +31,7 @@ import meridian.gateway.GatewayProcess;
 import meridian.node.NodeProcess;
 import meridian.node.NodeSettings;
 import meridian.server.process.JsonLog;
+import meridian.server.process.OwnClasses;
 import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
 
@@ -63,7 +61,8 @@ public final class TrainingRun {
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
         Path dir = Preload.during(() -> Path.of(arguments[0]));
         new TrainingRun(layOut(dir)).run();
-        loadOurOtherClasses();
+        // Rare paths, such as a conviction or a state transfer, then need not read a jar when time is short.
+        OwnClasses.loadAll();
         System.exit(0);
     }
 
@@ -138,20 +137,6 @@ public final class TrainingRun {
         command("status --dir", cluster.dir());
         command("status --json --dir", cluster.dir());
         command("--help");
-    }
-
-    /// Rare paths, such as a conviction or a state transfer, then need not read a jar when time is short.
-    private static void loadOurOtherClasses() throws IOException, ClassNotFoundException {
-        for (String path : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-            try (var jar = new JarFile(path, false)) {
-                for (JarEntry entry : jar.stream().toList()) {
-                    String name = entry.getName();
-                    if (!name.startsWith("meridian/") || !name.endsWith(".class")) continue;
-                    String type = name.substring(0, name.lastIndexOf('.')).replace('/', '.');
-                    Class.forName(type, false, ClassLoader.getSystemClassLoader());
-                }
-            }
-        }
     }
 
     private static void command(String words, Object... more) {

@@ -110,10 +110,18 @@ public final class Membership implements Part {
         current = new Current(state, new Moment(commit.height(), commit.timeMillis()));
         Committee committee = state.roster().committee();
         if (before == null || before.roster().committee().epoch() != committee.epoch())
-            loop.post(() -> enter(committee, commit.height()));
+            enterSoon(committee, commit.height());
         watch.executed(commit, blockBytes, loop.nanoTime());
         if (before != null && !before.state().hash().equals(state.hash()))
-            loop.post(() -> logActsAbove(before.executed().height(), state));
+            logSoon(before.executed().height(), state);
+    }
+
+    private void enterSoon(Committee committee, long height) {
+        loop.post(() -> enter(committee, height));
+    }
+
+    private void logSoon(long height, MembershipState state) {
+        loop.post(() -> logActsAbove(height, state));
     }
 
     /// Whether the next block would enact it, as far as this node has executed, and so would one a little later. A

@@ -264,9 +264,14 @@ final class EpochService {
             certifier.sign(commit, signed -> {
                 feed.committed(signed, results);
                 stopwatch.committed(seat.index(), commit.height(), seat.now());
-                if (commit.endsEpoch()) seat.post(() -> ending.signed().accept(standing));
+                if (commit.endsEpoch()) signedTheEnd(standing);
             });
         }
+    }
+
+    /// A lambda that has never run would cost its caller's compiled code, so rare ones have a method of their own.
+    private void signedTheEnd(Standing end) {
+        seat.post(() -> ending.signed().accept(end));
     }
 
     private void tellReach(Commit executed) {

@@ -144,7 +144,11 @@ final class ResultFeed {
 
     void certified(Certificate<Commit> certificate) {
         latest = certificate;
-        if (certificate.statement().endsEpoch()) loop.post(this::announce);
+        if (certificate.statement().endsEpoch()) announceSoon();
+    }
+
+    private void announceSoon() {
+        loop.post(this::announce);
     }
 
     private void announce() {
