@@ -22,7 +22,7 @@ public final class GatewayMain {
     public static void main(String[] arguments) throws InterruptedException {
         Launch.serve(arguments, launch -> {
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
-            OwnClasses.initializeForGateway();
+            OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));

@@ -30,7 +30,7 @@ public final class NodeMain {
                 ReadAhead.start(data);
                 return read.withData(data);
             });
-            OwnClasses.initializeForNode();
+            OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);

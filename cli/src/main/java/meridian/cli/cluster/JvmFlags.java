@@ -51,8 +51,13 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
 
     /// The optimising compiler keeps branches that have never been taken. Otherwise a process's first view change
     /// or swap throws its hot methods away, just when banks are waiting. It costs about a tenth more CPU.
-    private static final List<String> COMPILE_RARE_BRANCHES =
-            List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+    private static final List<String> COMPILE_RARE_BRANCHES = List.of(
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            // Guesses at types, and at the branches of a record's equals, have limits of their own.
+            "-XX:-UseTypeSpeculation",
+            "-Djava.lang.invoke.MethodHandle.PROFILE_GWT=false",
+            "-Dmeridian.initializeClasses=true");
 
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",

@@ -74,7 +74,8 @@ public final class Doubts {
     /// those then count too, and it is not left out alone for the rest of the view.
     public boolean endTheView(Set<Integer> nullifiers, long nowNanos) {
         boolean isConfirmed = !nullifiers.isEmpty()
-                || (of(self, nowNanos) == Doubt.SILENT && ripeningNanos(nowNanos).isEmpty());
+                || (of(self, nowNanos) == Doubt.SILENT
+                        && ripeningNanos(nowNanos).isEmpty());
         long others = bySeat.entrySet().stream()
                 .filter(entry -> !nullifiers.contains(entry.getKey()) && isRecent(entry.getValue(), nowNanos))
                 .filter(entry -> !entry.getValue().withdrawn() || !nullifiers.isEmpty())

@@ -11,7 +11,8 @@ import java.util.jar.JarFile;
 
 /// The classes in Meridian's own jars.
 ///
-/// The optimising compiler leaves out any branch that names a class which is not initialized, and throws the method away
+/// The optimising compiler leaves out any branch that names a class which is not initialized, and throws the method
+/// away
 /// when that branch is taken. A process's first swap would so lose the code that sends and sorts every message.
 public final class OwnClasses {
     /// The launcher sets it where CPU is plentiful, together with the flags that keep other rare branches.
@@ -22,25 +23,19 @@ public final class OwnClasses {
     private OwnClasses() {}
 
     /// Call before other threads use them, since classes that initialize each other could deadlock two.
-    public static void initializeForNode() {
-        if (ARE_WANTED_EARLY) load(true, "meridian.protocol.", "meridian.replica.");
-    }
-
-    /// Like [#initializeForNode].
-    public static void initializeForGateway() {
-        if (ARE_WANTED_EARLY) load(true, "meridian.protocol.", "meridian.client.core.");
+    public static void initializeProtocol() {
+        if (ARE_WANTED_EARLY) load("meridian.protocol.", true);
     }
 
     /// Runs none of their code.
     public static void loadAll() {
-        load(false, "meridian.");
+        load("meridian.", false);
     }
 
-    private static void load(boolean initialize, String... prefixes) {
+    private static void load(String prefix, boolean initialize) {
         try {
             for (String name : names()) {
-                if (List.of(prefixes).stream().anyMatch(name::startsWith))
-                    Class.forName(name, initialize, OwnClasses.class.getClassLoader());
+                if (name.startsWith(prefix)) Class.forName(name, initialize, OwnClasses.class.getClassLoader());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -57,7 +52,8 @@ public final class OwnClasses {
                 jar.stream()
                         .map(JarEntry::getName)
                         .filter(name -> name.endsWith(SUFFIX))
-                        .map(name -> name.substring(0, name.length() - SUFFIX.length()).replace('/', '.'))
+                        .map(name -> name.substring(0, name.length() - SUFFIX.length())
+                                .replace('/', '.'))
                         .forEach(names::add);
             }
         }

@@ -7,8 +7,8 @@ import meridian.cli.Causes;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterOption;
-import meridian.testkit.load.report.Report;
 import meridian.server.process.OwnClasses;
+import meridian.testkit.load.report.Report;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +38,7 @@ public final class BenchCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        OwnClasses.initializeForGateway();
+        OwnClasses.initializeProtocol();
         ObjectNode report = Report.empty();
         try {
             var benchmark = new Benchmark(dir.open(), options, report, () -> Terminal.note("measuring"));
