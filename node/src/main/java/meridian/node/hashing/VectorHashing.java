@@ -11,100 +11,101 @@ import meridian.protocol.crypto.BulkHasher;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 
-/// Races the [LaneHasher] against the JDK's digest in the background, and has the process use it while it wins with
-/// the same hashes. Vector code is very slow until the optimising compiler has reached it, and stays slow on some
-/// processors, so no block may wait to find out. The races also warm that code up, and keep it warm.
+/// Warms the [LaneHasher] up in the background, and then has the process use it for good. Vector code is very slow
+/// until the optimising compiler has reached it, so no block may be what brings that about. Every hash of the warm-up
+/// is checked against the JDK's digest.
 public final class VectorHashing {
     private static final System.Logger LOG = System.getLogger(VectorHashing.class.getName());
     /// The compiler forgets a method that waits in its queue and has not run for 50 ms.
-    private static final Duration MAX_PAUSE_WHILE_BEHIND = Duration.ofMillis(40);
-    private static final Duration PAUSE_FOR_EACH_LOSS = Duration.ofNanos(4_000);
-    /// The longest that blocks are hashed slowly if the JVM throws the compiled code away.
-    private static final Duration PAUSE_WHILE_AHEAD = Duration.ofMillis(250);
+    private static final Duration MAX_PAUSE = Duration.ofMillis(40);
+    private static final Duration PAUSE_FOR_EACH_ROUND = Duration.ofNanos(4_000);
     /// A few minutes' worth, which is enough for the compiler on a crowded host.
-    private static final int MAX_LOSSES_IN_A_ROW = 12_000;
+    private static final int MAX_ROUNDS = 12_000;
+    /// So many rounds check the compiled code, in about 20 ms.
+    private static final int COMPILED_ROUNDS = 100;
 
-    private static final int MAX_MESSAGE_BYTES = 300;
+    /// Longer than lanes take, and more than fill them, so that the compiler sees every branch taken.
+    private static final int MAX_MESSAGE_BYTES = 330;
+
+    private static final int MAX_MESSAGES = 2 * Compression.LANES;
+    private static final int TIMED_MESSAGE_BYTES = 128;
     /// A processor may need tens of microseconds to wake its vector units.
-    private static final long RACE_NANOS = 100_000;
-
-    /// Compiled vector code takes a tenth of this at most, and any other takes longer. Beating the digest is not
-    /// enough: that is slower still until it is compiled, which real work soon brings about.
-    private static final long COMPILED_NANOS = 20_000;
+    private static final long TIMED_NANOS = 100_000;
+    /// Compiled vector code takes a third of this for a message in each lane, and partly compiled code takes longer.
+    private static final long COMPILED_NANOS = 4_000;
 
     enum Result {
-        WON,
-        LOST,
+        COMPILED,
+        SLOW,
         WRONG
     }
 
     private final BulkHasher lanes;
-    private final BulkHasher oneByOne;
-    private final ThreadLocal<BulkHasher> lanesOfThread = ThreadLocal.withInitial(LaneHasher::new);
+    private final BulkHasher oneByOne = new BulkHasher.OneByOne();
     private final SplittableRandom random = new SplittableRandom();
-    private final byte[] messages = new byte[Compression.LANES * MAX_MESSAGE_BYTES];
-    private final byte[] expected = new byte[Compression.LANES * Hash.BYTES];
+    private final byte[] messages = new byte[MAX_MESSAGES * MAX_MESSAGE_BYTES];
+    private final byte[] expected = new byte[MAX_MESSAGES * Hash.BYTES];
     private final byte[] actual = new byte[expected.length];
 
-    VectorHashing(BulkHasher lanes, BulkHasher oneByOne) {
+    VectorHashing(BulkHasher lanes) {
         this.lanes = lanes;
-        this.oneByOne = oneByOne;
     }
 
     /// Does nothing unless the processor has vectors of 512 bits, and the JVM was started with
     /// `--add-modules=jdk.incubator.vector`.
     public static void start() {
         if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) return;
-        Thread.ofPlatform().name("hash-race").daemon().start(() -> {
-            if (Compression.isNative()) new VectorHashing(new LaneHasher(), new BulkHasher.OneByOne()).keepRacing();
+        Thread.ofPlatform().name("hash-warm-up").daemon().start(() -> {
+            if (Compression.isNative()) adopt(new VectorHashing(new LaneHasher()).warmUp());
             else LOG.log(INFO, "this processor has no vectors of 512 bits to hash trees on");
         });
     }
 
-    Result race() {
-        random.nextBytes(messages);
-        int length = random.nextInt(MAX_MESSAGE_BYTES);
-        long lanesNanos = bestNanos(lanes, length, actual);
-        long digestNanos = bestNanos(oneByOne, length, expected);
-        if (!Arrays.equals(actual, expected)) return Result.WRONG;
-        return lanesNanos < Math.min(digestNanos, COMPILED_NANOS) ? Result.WON : Result.LOST;
-    }
-
-    private void keepRacing() {
-        boolean hasWon = false;
-        for (int losses = 0; losses < MAX_LOSSES_IN_A_ROW; ) {
-            Result result = race();
-            boolean wins = result == Result.WON;
-            if (result == Result.WRONG) {
-                Sha256.hashInBulkWith(null);
-                LOG.log(ERROR, "vector hashing gave a wrong hash, so it is switched off");
-                return;
+    private static void adopt(Result result) {
+        switch (result) {
+            case COMPILED -> {
+                Sha256.hashInBulkWith(ThreadLocal.withInitial(LaneHasher::new));
+                LOG.log(INFO, "hashing trees on {0} vector lanes", Compression.LANES);
             }
-            Sha256.hashInBulkWith(wins ? lanesOfThread : null);
-            if (wins && !hasWon) LOG.log(INFO, "hashing trees on {0} vector lanes", Compression.LANES);
-            hasWon |= wins;
-            losses = wins ? 0 : losses + 1;
-            LockSupport.parkNanos(pauseNanosAfter(losses));
+            case SLOW -> LOG.log(INFO, "vector hashing was not compiled, so it stays off");
+            case WRONG -> LOG.log(ERROR, "vector hashing gave a wrong hash, so it stays off");
         }
     }
 
-    /// A lost race is costly, so a long row of them is run ever more slowly.
-    private static long pauseNanosAfter(int losses) {
-        if (losses == 0) return PAUSE_WHILE_AHEAD.toNanos();
-        return Math.min(losses * PAUSE_FOR_EACH_LOSS.toNanos(), MAX_PAUSE_WHILE_BEHIND.toNanos());
+    /// A slow round is costly, so a long row of them is run ever more slowly.
+    private Result warmUp() {
+        for (int rounds = 0, compiled = 0; rounds < MAX_ROUNDS; rounds++) {
+            Result result = round();
+            if (result == Result.COMPILED) compiled++;
+            if (result == Result.WRONG || compiled == COMPILED_ROUNDS) return result;
+            if (result == Result.SLOW)
+                LockSupport.parkNanos(Math.min(rounds * PAUSE_FOR_EACH_ROUND.toNanos(), MAX_PAUSE.toNanos()));
+        }
+        return Result.SLOW;
     }
 
-    private long bestNanos(BulkHasher hasher, int length, byte[] hashes) {
-        long best = Long.MAX_VALUE;
-        long end = System.nanoTime() + RACE_NANOS;
+    Result round() {
+        random.nextBytes(messages);
+        int count = random.nextInt(1, MAX_MESSAGES + 1);
+        int length = random.nextInt(MAX_MESSAGE_BYTES);
+        hash(lanes, count, length, actual);
+        hash(oneByOne, count, length, expected);
+        if (!Arrays.equals(actual, 0, count * Hash.BYTES, expected, 0, count * Hash.BYTES)) return Result.WRONG;
+        return isCompiled() ? Result.COMPILED : Result.SLOW;
+    }
+
+    private boolean isCompiled() {
+        long end = System.nanoTime() + TIMED_NANOS;
         do {
             long start = System.nanoTime();
-            for (int i = 0; i < Compression.LANES; i++) {
-                hasher.add((byte) i, messages, i * length, length, hashes, i * Hash.BYTES);
-            }
-            hasher.flush();
-            best = Math.min(best, System.nanoTime() - start);
+            hash(lanes, Compression.LANES, TIMED_MESSAGE_BYTES, actual);
+            if (System.nanoTime() - start < COMPILED_NANOS) return true;
         } while (System.nanoTime() - end < 0);
-        return best;
+        return false;
+    }
+
+    private void hash(BulkHasher hasher, int count, int length, byte[] hashes) {
+        for (int i = 0; i < count; i++) hasher.add((byte) i, messages, i * length, length, hashes, i * Hash.BYTES);
+        hasher.flush();
     }
 }

@@ -9,15 +9,15 @@ import org.junit.jupiter.api.Test;
 
 class VectorHashingTest {
     @Test
-    void codeThatIsNotYetCompiledLosesEvenToADigestThatIsSlowerStill() {
-        var racing = new VectorHashing(new Rigged(Duration.ofMillis(1), 0), new Rigged(Duration.ofMillis(100), 0));
-        assertEquals(Result.LOST, racing.race());
+    void codeThatIsNotYetCompiledIsNotUsed() {
+        var warming = new VectorHashing(new Rigged(Duration.ofMillis(1), 0));
+        assertEquals(Result.SLOW, warming.round());
     }
 
     @Test
     void aWrongHashIsNoticed() {
-        var racing = new VectorHashing(new Rigged(Duration.ZERO, 1), new BulkHasher.OneByOne());
-        assertEquals(Result.WRONG, racing.race());
+        var warming = new VectorHashing(new Rigged(Duration.ZERO, 1));
+        assertEquals(Result.WRONG, warming.round());
     }
 
     private record Rigged(Duration delay, int flippedBits) implements BulkHasher {

@@ -5,7 +5,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
-import org.jspecify.annotations.Nullable;
 
 /// The JDK's SHA-256, which is the fastest on short input.
 public final class Sha256 {
@@ -15,8 +14,7 @@ public final class Sha256 {
 
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::newDigest);
 
-    private static final ThreadLocal<BulkHasher> ONE_BY_ONE = ThreadLocal.withInitial(BulkHasher.OneByOne::new);
-    private static volatile ThreadLocal<BulkHasher> bulk = ONE_BY_ONE;
+    private static volatile ThreadLocal<BulkHasher> bulk = ThreadLocal.withInitial(BulkHasher.OneByOne::new);
 
     private Sha256() {}
 
@@ -38,10 +36,8 @@ public final class Sha256 {
     }
 
     /// Chooses what [#bulk] gives from now on, in the whole process. That changes no hash, only its cost.
-    ///
-    /// @param hashers null for the JDK's digest
-    public static void hashInBulkWith(@Nullable ThreadLocal<BulkHasher> hashers) {
-        bulk = hashers == null ? ONE_BY_ONE : hashers;
+    public static void hashInBulkWith(ThreadLocal<BulkHasher> hashers) {
+        bulk = hashers;
     }
 
     /// Finishes a digest without allocating.
