@@ -31,6 +31,8 @@ We found no Java library for this, so it is our own SHA-256, in a consensus path
 - The race also solves a problem of the Vector API: before the optimising compiler reaches it, a node took 22 to 63 µs.
   We believed that no block paid that, and [were wrong](operating-drills.md#the-cold-start-was-a-bug).
 
+The race has since become [one warm-up](peak.md#vector-hashing-stays-without-its-race).
+
 It needs an incubator module, which costs a warning in the log and the JVM's linking of classes ahead of time. And it
 needs AVX-512: one of our two kinds of machine has none, which we learnt from a benchmark that showed no gain at all.
 

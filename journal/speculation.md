@@ -45,7 +45,8 @@ that computed them, and a leaf whose hash is taken back counts as changed again.
 ## Capacity
 
 Undo costs most where it is worth least. So the execution loop takes one proposed block at a time, and passes over one that
-has become final meanwhile. A member whose execution is the bottleneck runs behind finality, and keeps no undo.
+has become final meanwhile. A member whose execution is the bottleneck runs behind finality, and keeps no undo. That proved too
+little on separate machines: see [peak](peak.md).
 
 ## Measured
 
