@@ -12,7 +12,9 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Nullification;
+import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
@@ -36,8 +38,8 @@ final class Voter {
     private final NavigableMap<Rank, Tally<Vote>> notarizations = new TreeMap<>();
     private final NavigableMap<Rank, Tally<Vote>> finalizations = new TreeMap<>();
 
-    /// The newest finalization or early certificate.
-    private @Nullable ConsensusMessage finalization;
+    /// The newest finalization or early certificate, or else what an earlier life last decided on.
+    private @Nullable Certificate<?> finalization;
 
     /// The highest of the view. It is the lock too, unless headers are missing between it and this node's chain.
     private @Nullable Certificate<Vote> notarization;
@@ -56,6 +58,7 @@ final class Voter {
         this.finalizer = finalizer;
         this.around = around;
         inheritance = new Inheritance(committee, tree, around);
+        finalization = guard.ground();
     }
 
     void enteredView() {
@@ -186,17 +189,17 @@ final class Voter {
             around.notarized(vote);
             around.changed();
         } else {
-            finalized(vote, certificate, new ConsensusMessage.VoteCertified(certificate));
+            finalized(vote, certificate);
         }
     }
 
     /// A valid early certificate makes its block final too.
     void certifiedEarly(Certificate<Outcome> certificate) {
-        finalized(certificate.statement().asVote(), certificate, new ConsensusMessage.EarlyCertified(certificate));
+        finalized(certificate.statement().asVote(), certificate);
     }
 
-    private void finalized(Vote vote, Certificate<?> certificate, ConsensusMessage shared) {
-        finalization = shared;
+    private void finalized(Vote vote, Certificate<?> certificate) {
+        finalization = certificate;
         finalizer.reach(vote.block(), vote.height(), certificate);
         finalizations.keySet().removeIf(rank -> rank.height() <= vote.height());
         around.finalized();
@@ -209,7 +212,17 @@ final class Voter {
 
     /// A liar can give its FINALIZE to only some members, and the others may be needed for the certificate.
     void shareFinalization() {
-        if (finalization != null) around.broadcast(finalization);
+        if (finalization != null) around.broadcast(showing(finalization));
+    }
+
+    private static ConsensusMessage showing(Certificate<?> ground) {
+        var signatures = ground.signatures();
+        return switch (ground.statement()) {
+            case Vote vote -> new ConsensusMessage.VoteCertified(new Certificate<>(vote, signatures));
+            case Outcome outcome -> new ConsensusMessage.EarlyCertified(new Certificate<>(outcome, signatures));
+            case Commit commit -> new ConsensusMessage.CommitCertified(new Certificate<>(commit, signatures));
+            case Nullify _ -> throw new IllegalArgumentException("a NULLIFY decides nothing");
+        };
     }
 
     /// Forgets tallies that a certificate of results has overtaken.

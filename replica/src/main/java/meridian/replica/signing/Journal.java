@@ -147,6 +147,10 @@ public final class Journal implements Records {
         return durable;
     }
 
+    Grounds grounds() {
+        return grounds;
+    }
+
     Contents contents() {
         return contents;
     }

@@ -324,6 +324,12 @@ public final class SigningGuard {
         return marks.decided();
     }
 
+    /// The certificate on which the key last decided in its epoch, if the record has one.
+    public @Nullable Certificate<?> ground() {
+        List<Certificate<?>> grounds = journal.grounds().from(marks.epoch()).all();
+        return grounds.isEmpty() ? null : grounds.getLast();
+    }
+
     /// Whether this is the key's own signature on something that its record lacks, which proves that the disk is
     /// old.
     public boolean hasForgotten(Signed<?> signed) {

@@ -18,12 +18,15 @@ import meridian.protocol.chain.Opening;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Executed;
+import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
 import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Vote;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.adversary.Hands;
@@ -63,6 +66,29 @@ class OpeningsTest {
         consortium.awaitService();
         assertServes(consortium);
         assertEquals(voted.hash(), consortium.chain().commitAt(voted.height()).block());
+    }
+
+    /// Voters count a base's bytes from their last certificate. If a power loss has taken certificates back, the only
+    /// base may not fit until those are made again, so that must need no new view.
+    @Test
+    void whatSomeHadDecidedIsCertifiedAfterAPowerLossWithNoNewBlock() {
+        var undecided = Plots.toAnyOf(members.subList(3, 7));
+        Interference lost = consortium
+                .network()
+                .drop(sent -> sent.carries(Executed.class)
+                        || sent.carries(Committed.class)
+                        || (undecided.test(sent) && (sent.carries(Voted.class) || sent.carries(VoteCertified.class))
+                                && sent.message().statements().getFirst().statement() instanceof Vote vote
+                                && vote.kind() == Vote.Kind.FINALIZE));
+        BlockHeader decided = nextBlock();
+        consortium.runFor(ofMillis(30));
+        consortium.hosts().forEach(Host::cutPower);
+        assertTrue(consortium.height() < decided.height());
+        lost.end();
+        consortium.network().drop(sent -> sent.carries(Proposal.class));
+        members.subList(0, 5).forEach(Host::start);
+
+        consortium.await("its certificate", () -> consortium.height() >= decided.height());
     }
 
     /// Every opening has that base, and its time is a day ahead of a member that every quorum needs.
