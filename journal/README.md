@@ -20,7 +20,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [opening-a-view](opening-a-view.md): A view change that keeps every block that may have a certificate.
 - [early-answers](early-answers.md): What a gateway does with an early certificate, and how its reads won their time back.
 - [tracing-early-forks](tracing-early-forks.md): Convicting after a fork with an early certificate.
-- [early-certificates-review](early-certificates-review.md): Eighteen holes around those rules, what closes each, and three faults in the code.
+- [early-certificates-review](early-certificates-review.md): Eighteen holes around those rules, what closes each, and four faults in the code.
 - [restart-over-early-certificates](restart-over-early-certificates.md): A restart follows locks and tips, and names what it cannot keep.
 
 ## Membership and liars

@@ -81,12 +81,13 @@ needs 4 and 14, and it does not give what it was added for (10).
 The reviewer had written none of it. These were read against the rules: the guard and its warrants, the voter, openings, speculation and undo, the feed of results, the gateway's
 certificates and floor, the offences, the restart's plan, shared connections, and sealing. The witness was read only as far as its inquest.
 
-**No fork with two liars, no early answer that is undone, no framing and no read that goes back was found.** That is an argument from reading, with 234 seeds beside it, and no proof.
-Three faults were found. Each has a test that failed first.
+**No fork with two liars, no early answer that is undone, no framing and no read that goes back was found.** That is an argument from reading, with about 350 seeds beside it, and no proof.
+Four faults were found. Each has a test that failed first. For the stall that test shows the missing step, and the stall itself is only argued.
 
 | Fault | How | Fix |
 |---|---|---|
 | **Two liars and one fast clock moved ledger time a day ahead,** on a healthy network. It never comes back, so every deadline passes and every hold expires | The liars' tips make a block from tomorrow the base. Its time passed on the word of f+1, and the third word was an honest heartbeat. Before early certificates it took three fast clocks | It takes 2f words, until f+1 views have failed since the anchor's |
+| A view could stall for good | A lying leader fills the 32 MiB that may be uncertified, and two members have the top block for their tip. A power loss takes the last certificates back, so for the other three that base no longer fits. With the liars silent there is no other base, and only a new view would tell the undecided members what is final | A restarted member shows the ground of its last decision, so the certificates are made again with no view |
 | A gateway refused an id that it had called `applied` | A spare took over, answered early, and restarted without a quorum. Its index waits for COMMITs, so it knew of no such id | While it holds an early certificate above its index, it says `pending` |
 | Sealed blocks lost at a power loss | A kill leaves the catalogue's new page visible but not durable. The next life deletes the segment's file on its word, and the power fails. The entry then names a file that is gone, so the blocks must come from peers | The catalogue's folder is synced before it is read |
 
@@ -104,7 +105,7 @@ can also make an honest opener's view fail.
 | 4 | `Finalizer.deliver` passes a ground only with a path that joins it |
 | 6 | `SigningRecord.retire`, which both the fence and the ceremony call. A damaged record gives what can be read |
 | 7, 8 | `Reach`, `EpochService.tellReach`, `Floor.doubt` |
-| 9 | `Parcel.answerAt` and `await`. It was open across a restart, which is the second fault above |
+| 9 | `Parcel.answerAt` and `await`. It was open across a restart, which is the refusal above |
 | 10 | **Open.** See below |
 | 11, 12 | `Consensus.assembleProposalBase` and `admit` |
 | 13 | `Opening.isWellFormed` takes exactly a quorum, so no two rivals have support three |
@@ -137,4 +138,4 @@ old states on members. The [manual](../docs/protocol.md#reads-and-early-certific
 | `HandoverTest`, waiting for COMMITs | As strict for those callers. For early callers no test bounds what a swap adds |
 | `BehindTest` | Slightly weaker: taking batches may follow being current, within the same 5 s. The member now stands aside by design until it is level |
 | The fault run's status reports, `VerdictTest`, `Openings`, `SlowLeaderTest` | Stricter |
-| `Checker.restarted`, `StatusReports`, `GatewayLivesTest`, `GatewayWritesTest`, `StagesTest`, `SpeedTest`, `ReportsTest`, `StolenTurnsTest`, `TurnAccountsTest`, the ISO codes, the drill `worst-day` | As strict |
+| `Checker.restarted`, `StatusReports`, `GatewayLivesTest`, `GatewayWritesTest`, `StagesTest`, `SpeedTest`, `ReportsTest`, `StolenTurnsTest`, `TurnAccountsTest`, `BatchPaceTest`, the ISO codes, the drill `worst-day` | As strict |

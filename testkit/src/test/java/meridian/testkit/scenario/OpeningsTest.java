@@ -77,7 +77,8 @@ class OpeningsTest {
                 .network()
                 .drop(sent -> sent.carries(Executed.class)
                         || sent.carries(Committed.class)
-                        || (undecided.test(sent) && (sent.carries(Voted.class) || sent.carries(VoteCertified.class))
+                        || (undecided.test(sent)
+                                && (sent.carries(Voted.class) || sent.carries(VoteCertified.class))
                                 && sent.message().statements().getFirst().statement() instanceof Vote vote
                                 && vote.kind() == Vote.Kind.FINALIZE));
         BlockHeader decided = nextBlock();
