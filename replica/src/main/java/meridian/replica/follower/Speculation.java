@@ -49,7 +49,8 @@ final class Speculation {
     /// Undoes what was executed on another branch than these blocks, the first of which is next after the final height.
     void undoRivalsOf(Ledger state, List<Block> blocks) {
         int undone = state.undoRivalsOf(blocks);
-        if (undone > 0) listeners.forEach(listener -> listener.undone(state.speculatedHeight(), undone));
+        if (undone == 0) return;
+        for (FollowerListener listener : listeners) listener.undone(state.speculatedHeight(), undone);
     }
 
     private void step() {

@@ -115,8 +115,7 @@ final class Proposer {
         long budgetBytes = pace.budgetBytes(inFlight);
         gate.sendAhead(node.batches(), heads, node.load().isCongested(nowNanos), nowNanos)
                 .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
-        List<Batch> batches = selector.select(
-                heads, budgetBytes, inFlight::assuredBytes, (batch, taken) -> gate.lets(batch, taken, nowNanos));
+        List<Batch> batches = select(heads, inFlight, nowNanos);
         List<Bytes> acts = Waste.affordable(
                 node.acts().waiting().stream().map(ActPool.Waiting::act).toList(),
                 path.acts(),
@@ -149,15 +148,19 @@ final class Proposer {
         long nowNanos = seat.now();
         node.arrivals().collect();
         var inFlight = new InFlight(end.heads().size(), List.of());
-        List<Batch> batches = selector.select(
-                new Heads(end.heads()),
-                pace.budgetBytes(inFlight),
-                inFlight::assuredBytes,
-                (batch, taken) -> gate.lets(batch, taken, nowNanos));
+        List<Batch> batches = select(new Heads(end.heads()), inFlight, nowNanos);
         if (batches.isEmpty()) return null;
         var start = ChainEnd.ofEpoch(end.roster().committee(), end.commit().block());
         long timeMillis = Math.max(end.commit().timeMillis(), timeToStampMillis());
         return start.childBlock(timeMillis, batches, List.of(), start.proposer(), null);
+    }
+
+    private List<Batch> select(Heads heads, InFlight inFlight, long nowNanos) {
+        return selector.select(
+                heads,
+                pace.budgetBytes(inFlight),
+                inFlight::assuredBytes,
+                (batch, taken) -> gate.lets(batch, taken, nowNanos));
     }
 
     private void begin(Path base, long nowNanos) {

@@ -21,6 +21,9 @@ public final class RestartCheck {
     private final long waitUntilNanos;
     private final Map<Peer.Node, RestartAnswer> answers = new LinkedHashMap<>();
 
+    /// The highest in any answer.
+    private long answeredEpoch = Long.MIN_VALUE;
+
     public RestartCheck(Committee committee, String self, long nonce, long waitUntilNanos) {
         this.committee = committee;
         this.asked = committee.members().stream()
@@ -42,7 +45,9 @@ public final class RestartCheck {
 
     /// Returns whether this is a first answer to this very round.
     public boolean accept(Peer.Node from, RestartAnswer answer) {
-        return answer.nonce() == nonce && asked.contains(from) && answers.putIfAbsent(from, answer) == null;
+        if (answer.nonce() != nonce || !asked.contains(from) || answers.putIfAbsent(from, answer) != null) return false;
+        answeredEpoch = Math.max(answeredEpoch, answer.epoch());
+        return true;
     }
 
     public boolean isComplete(long nowNanos) {
@@ -52,7 +57,7 @@ public final class RestartCheck {
 
     /// Whether the check speaks for this epoch too, because nobody who answered had reached it.
     public boolean covers(long epoch) {
-        return epoch == committee.epoch() || answers.values().stream().allMatch(answer -> answer.epoch() < epoch);
+        return epoch == committee.epoch() || answeredEpoch < epoch;
     }
 
     /// Whether f+1 members have seen a newer COMMIT from this node's name than in an earlier round. An honest one
