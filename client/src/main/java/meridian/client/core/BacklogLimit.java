@@ -14,17 +14,24 @@ final class BacklogLimit {
     private double certifiedLately;
     private long certifiedNanos;
     private long refusedNanos;
+    private long ranNanos;
 
     /// @param leastOperations a backlog of this size is always allowed
     BacklogLimit(int leastOperations, long nowNanos) {
         this.leastOperations = leastOperations;
-        certifiedNanos = nowNanos;
+        certifiedNanos = ranNanos = nowNanos;
         refusedNanos = nowNanos - CALM_AFTER_NANOS;
     }
 
     void certified(int operations, long nowNanos) {
         certifiedLately = certifiedLately(nowNanos) + operations;
         certifiedNanos = nowNanos;
+    }
+
+    /// Notes that the gateway runs. A frozen one refuses nothing, but that is no calm: the load piles up meanwhile.
+    void running(long nowNanos) {
+        if (nowNanos - ranNanos > Fitness.FROZEN_NANOS) refusedNanos += nowNanos - ranNanos;
+        ranNanos = nowNanos;
     }
 
     /// Decides about a new write.

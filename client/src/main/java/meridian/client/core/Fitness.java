@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Fitness {
     /// Several ticks. A loop that does nothing at all for so long was frozen, and the other gateway may have taken
     /// over.
-    private static final long FROZEN_NANOS = 250_000_000;
+    static final long FROZEN_NANOS = 250_000_000;
 
     /// Enough to hear from the members again, and to fetch what the other gateway has paid.
     private static final long LOOKING_NANOS = 1_000_000_000;
@@ -71,7 +71,8 @@ final class Fitness {
         return running() - wokenNanos < LOOKING_NANOS;
     }
 
-    /// The bank's head has been proven in answer to a question that was first asked at this time.
+    /// The bank's head has been proven in answer to a question that was first asked at this time. A batch is such a
+    /// question, since it applies only if no other gateway has taken over.
     void looked(long askedNanos) {
         if (askedNanos - lookedNanos > 0) lookedNanos = askedNanos;
     }

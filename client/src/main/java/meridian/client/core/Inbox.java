@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// While a gateway waits to sign its next batch, writes pile up here without waking it.
 final class Inbox {
     /// The loop turns to its other work, such as certificates, after this much.
-    private static final int TURN_WEIGHT = 4096;
+    static final int TURN_WEIGHT = 4096;
 
     /// A resting loop is woken for this much, so that little is left to do when the rest ends.
     private static final int WAKE_WEIGHT = 256;

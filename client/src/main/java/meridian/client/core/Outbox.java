@@ -95,8 +95,14 @@ final class Outbox {
         return queuedOperations;
     }
 
+    /// Call at every tick: see [BacklogLimit#running].
+    void running() {
+        limit.running(loop.nanoTime());
+    }
+
     /// Whether a new write must be refused as overloaded.
     boolean isBackedUp() {
+        running();
         return limit.refuses(isOverdue(), (long) queuedOperations + inFlightOperations, loop.nanoTime());
     }
 

@@ -224,6 +224,7 @@ final class Tenure implements BankChain.Listener {
 
     void tick() {
         if (!isLive()) return;
+        outbox.running();
         if (outbox.resendIfStalled()) chain.probe();
         openIfReady();
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
@@ -348,6 +349,7 @@ final class Tenure implements BankChain.Listener {
             }
             Parcel landed = parcel;
             life.landed();
+            fitness.looked(parcel.signedNanos());
             chain.append(link, certificate, true, () -> indexed(life, landed));
             if (link.batch().header().isOpening()) life.opened(chain.marker().head());
         }

@@ -27,6 +27,9 @@ final class Writes {
 
     private static final long LATE_LOOK_NANOS = 3_000_000_000L;
 
+    /// More than a turn of the [Inbox] can add.
+    private static final int RELEASED_PER_TURN = 4 * Inbox.TURN_WEIGHT;
+
     private record Held(Submission submission, long untilNanos) {}
 
     private final Environment environment;
@@ -36,6 +39,7 @@ final class Writes {
     private final Callers callers;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Turns turns = new Turns();
+    private boolean isReleasePlanned;
 
     Writes(Environment environment, Tenure tenure, Fitness fitness, Consumer<Submission> forward) {
         this.forward = forward;
@@ -67,20 +71,29 @@ final class Writes {
 
     void tick() {
         turns.forgetDepartedCallers();
-        long now = environment.loop().nanoTime();
-        if (held.isEmpty() || !isDue(held.element(), now)) return;
-        while (!held.isEmpty() && isDue(held.element(), now)) {
+        if (!isReleasePlanned) release();
+    }
+
+    /// Only a refusal waits for a look. What there is room for is signed at once, and its certificate is a look too.
+    /// A turn is short, or the gateways on this thread would take it for a freeze and hold their writes again.
+    private void release() {
+        isReleasePlanned = false;
+        int done = 0;
+        while (done < RELEASED_PER_TURN && !held.isEmpty() && (denial() == null || isDue(held.element()))) {
             Submission submission = held.remove().submission;
             if (isAdmitting()) admitWithFollowers(submission);
             callers.update(submission);
+            done += Math.max(1, submission.size());
         }
-        tenure.outbox().flush();
+        if (done > 0) tenure.outbox().flush();
+        isReleasePlanned = done >= RELEASED_PER_TURN;
+        if (isReleasePlanned) environment.loop().after(0, this::release);
     }
 
     /// Overloaded members answer a look late. Without it the write could only be `pending`, and its caller would have
     /// to send it until it is certified, which prolongs the overload.
-    private boolean isDue(Held write, long nowNanos) {
-        long lateNanos = nowNanos - write.untilNanos;
+    private boolean isDue(Held write) {
+        long lateNanos = fitness.running() - write.untilNanos;
         return lateNanos >= 0
                 && (lateNanos >= LATE_LOOK_NANOS
                         || fitness.hasLookedFor(write.submission.calledNanos())

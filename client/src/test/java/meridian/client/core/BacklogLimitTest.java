@@ -33,6 +33,17 @@ class BacklogLimitTest {
     }
 
     @Test
+    void theTimeThatAGatewayIsFrozenIsNoCalm() {
+        limit.refuses(true, 0, 0);
+        limit.running(3000 * MILLIS);
+        assertTrue(limit.refuses(false, 5000, 3000 * MILLIS));
+
+        for (long millis = 3000; millis <= 5000; millis += 50) limit.running(millis * MILLIS);
+        limit.running(9000 * MILLIS);
+        assertFalse(limit.refuses(false, 5000, 9000 * MILLIS));
+    }
+
+    @Test
     void theLimitLastsUntilNothingHasBeenRefusedForTwoSeconds() {
         limit.refuses(true, 0, 0);
 
