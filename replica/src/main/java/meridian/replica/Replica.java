@@ -255,6 +255,11 @@ public final class Replica implements Part {
         }
 
         @Override
+        public long decidedHeight() {
+            return ordering.decidedHeight();
+        }
+
+        @Override
         public void standAside(boolean aside) {
             ordering.standAside(aside);
         }

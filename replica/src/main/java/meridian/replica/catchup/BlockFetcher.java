@@ -1,11 +1,13 @@
 package meridian.replica.catchup;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.NoBlocks;
@@ -45,6 +47,7 @@ final class BlockFetcher {
     private final Map<Peer.Node, Long> asked = new HashMap<>();
 
     private final Set<Peer.Node> lackingNext = new HashSet<>();
+    private final Set<Peer.Node> struggling = ConcurrentHashMap.newKeySet();
     private volatile Target target = Target.NONE;
     private volatile Peer.@Nullable Node source;
     private volatile boolean nextBlockIsGone;
@@ -58,7 +61,7 @@ final class BlockFetcher {
     private int runsInFlight;
     private boolean graceScheduled;
     private boolean sourceHasMore;
-    private boolean isAside;
+    private boolean follows;
 
     BlockFetcher(Context context, Loop loop, Sources sources) {
         this.context = context;
@@ -95,7 +98,16 @@ final class BlockFetcher {
     }
 
     List<Peer.Node> candidates() {
-        return context.tree().sourcesFor(context.self(), target.isFarAheadOf(context.status()));
+        var last = Set.copyOf(struggling);
+        return context.tree().sourcesFor(context.self(), target.isFarAheadOf(context.status())).stream()
+                .sorted(Comparator.comparing(peer -> last.contains(peer) && context.isInOffice(peer)))
+                .toList();
+    }
+
+    /// A member that asks for no turn would pass its stalls on, so it is drawn on last. Any thread.
+    void spare(Peer.Node member, boolean isStruggling) {
+        if (isStruggling) struggling.add(member);
+        else struggling.remove(member);
     }
 
     /// Stops pulling while a state is on its way that will make the blocks pointless. Any thread.
@@ -103,8 +115,10 @@ final class BlockFetcher {
         yieldsToTransfer = yields;
     }
 
-    void standAside(boolean aside) {
-        isAside = aside;
+    /// While this holds, a member takes every certified block as a standby does: see [Stance#follows].
+    void follow(boolean always) {
+        if (follows == always) return;
+        follows = always;
         pull();
     }
 
@@ -276,7 +290,7 @@ final class BlockFetcher {
     }
 
     private boolean ordersBlocks() {
-        return context.isMember() && !isAside;
+        return context.isMember() && !follows;
     }
 
     private boolean isWatcher() {

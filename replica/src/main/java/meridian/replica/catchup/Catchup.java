@@ -56,6 +56,9 @@ public final class Catchup implements Part {
         /// Whether its work waits long in this node's own queues.
         boolean isStrained();
 
+        /// The last executed height that it has decided itself.
+        long decidedHeight();
+
         /// While this holds it hears no live traffic, so it must neither lead nor judge the leader.
         void standAside(boolean aside);
     }
@@ -114,7 +117,7 @@ public final class Catchup implements Part {
     @Override
     public void receive(Peer sender, Message message) {
         if (!(sender instanceof Peer.Node from)) return;
-        if (message instanceof Heartbeat heartbeat) participation.claimed(from, heartbeat.certifiedHeight());
+        if (message instanceof Heartbeat heartbeat) participation.heard(from, heartbeat);
         if (!(message instanceof FollowMessage follow)) return;
         long bytes = MESSAGE_BYTES + follow.contentBytes();
         switch (follow) {

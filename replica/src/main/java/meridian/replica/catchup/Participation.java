@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.port.Loop;
 
 /// Shows the [Stance] how far the ledger has come, and tells the rest of the node what it decides. On the catch-up
@@ -45,8 +47,11 @@ final class Participation {
     }
 
     /// Any thread.
-    void claimed(Peer.Node peer, long certifiedHeight) {
-        if (!context.isInOffice(peer)) return;
+    void heard(Peer.Node peer, Heartbeat heartbeat) {
+        int seat = context.follower().epochs().current().seatOf(peer.name());
+        fetcher.spare(peer, seat != Committee.NO_SEAT && (heartbeat.skips() & (1L << seat)) != 0);
+        if (seat == Committee.NO_SEAT) return;
+        long certifiedHeight = heartbeat.certifiedHeight();
         claims.put(peer, certifiedHeight);
         if (certifiedHeight - context.status().executedHeight() > Stance.FEW_BLOCKS && voting.isStrained()) lookSoon();
     }
@@ -59,15 +64,15 @@ final class Participation {
         // Blocks come from one source at a bounded rate, so at a peak they would feed it more slowly than ordering
         // does.
         boolean gainsByStandingAside = voting.isStrained() && !status.isAtPeak();
-        stance.look(
-                status.executedHeight(),
-                certifiedHeight,
-                target.isFarAheadOf(status),
-                gainsByStandingAside,
-                loop.nanoTime());
+        long ownHeight = context.isMember()
+                ? stance.ownHeight(status.executedHeight(), voting.decidedHeight(), loop.nanoTime())
+                : status.executedHeight();
+        stance.look(ownHeight, certifiedHeight, target.isFarAheadOf(status), gainsByStandingAside, loop.nanoTime());
         context.follower().deferSnapshots(!hasSlack());
         if (stance.isAside() != isAside) announce(stance.isAside());
-        if (isAside && context.isMember()) lookSoon();
+        boolean follows = stance.follows(loop.nanoTime());
+        fetcher.follow(follows);
+        if (follows && context.isMember()) lookSoon();
     }
 
     private void lookSoon() {
@@ -82,7 +87,6 @@ final class Participation {
         if (context.isMember()) LOG.log(INFO, aside ? "stands aside to catch up" : "takes part in ordering again");
         isAside = aside;
         voting.standAside(aside);
-        fetcher.standAside(aside);
     }
 
     /// What f+1 members claim, of whom one is honest.

@@ -31,17 +31,20 @@ final class Stance {
 
     private boolean isAside;
     private long changedNanos;
+    private long doubtedNanos;
     private long restNanos;
+    private long returnedHeight;
     private long heightSum;
     private long movedNanos;
 
     Stance(long nowNanos) {
-        changedNanos = nowNanos - LONGEST_REST_NANOS;
+        changedNanos = doubtedNanos = nowNanos - LONGEST_REST_NANOS;
     }
 
     /// A node stands aside if it is seconds behind, or if it trails and is short of CPU. A member that only waits
     /// for what a leader or a bank has kept from it goes on voting, or liars could make it look absent.
     void look(long ownHeight, long certifiedHeight, boolean isFar, boolean isStrained, long nowNanos) {
+        if (isAside || (isStrained && follows(nowNanos))) doubtedNanos = nowNanos;
         long dueHeight = dueHeight(certifiedHeight, nowNanos);
         if (ownHeight + certifiedHeight != heightSum) movedNanos = nowNanos;
         heightSum = ownHeight + certifiedHeight;
@@ -52,12 +55,25 @@ final class Stance {
             if (trails && (isFar || (isStrained && certifiedHeight - ownHeight > FEW_BLOCKS))) standAside(nowNanos);
         } else if (!trails && (!ledgerMoves || nowNanos - changedNanos >= restNanos)) {
             isAside = false;
+            returnedHeight = ownHeight;
             changedNanos = nowNanos;
         }
     }
 
     boolean isAside() {
         return isAside;
+    }
+
+    /// Whether it takes certified blocks. One that has returned goes on doing so until it has kept up for a while
+    /// without strain, so that an attempt which fails does not stall its reads.
+    boolean follows(long nowNanos) {
+        return isAside || nowNanos - doubtedNanos < LONGEST_REST_NANOS;
+    }
+
+    /// The height to [#look] at. Certified blocks would keep a member level whose votes all come too late, and it would
+    /// be given turns. So after its return only what its own ordering decides counts.
+    long ownHeight(long executedHeight, long decidedHeight, long nowNanos) {
+        return !isAside && follows(nowNanos) ? Math.max(returnedHeight, decidedHeight) : executedHeight;
     }
 
     /// Whether it has CPU for work that can wait.

@@ -75,6 +75,7 @@ public final class Ordering implements Part {
     private boolean isAside;
     private volatile @Nullable EpochService service;
     private volatile boolean isStrained;
+    private volatile long decidedHeight;
     private volatile OrderingReport report = OrderingReport.STARTING;
     private volatile @Nullable SigningGuard keyHolder;
 
@@ -171,6 +172,7 @@ public final class Ordering implements Part {
             if (guard != null) guard.follow(block);
             node.acts().remove(block.acts());
             if (service == null || !service.hasDecided(commit)) succession.needsLog(commit.height());
+            else decidedHeight = commit.height();
             if (service != null) service.executed(next, block, waste, results);
             follow(next);
             if (commit.endsEpoch()) reconsiderSeat();
@@ -232,6 +234,11 @@ public final class Ordering implements Part {
     /// Whether a member's work waits long in its own queues.
     public boolean isStrained() {
         return isStrained;
+    }
+
+    /// The last executed height that this member has decided itself, and not only taken from a peer.
+    public long decidedHeight() {
+        return decidedHeight;
     }
 
     /// What a fork can be traced through here, with a seat or without.

@@ -62,6 +62,24 @@ class StanceTest {
         assertFalse(stance.isAside());
     }
 
+    @Test
+    void aMemberThatHasJustReturnedFollowsBlocksButIsJudgedByWhatItDecides() {
+        fallBehind();
+        run(STEP_MILLIS, 5, 0);
+        long returned = certified;
+
+        assertTrue(stance.follows(millis * 1_000_000));
+        assertEquals(returned, stance.ownHeight(returned + 40, 0, millis * 1_000_000));
+        assertEquals(returned + 9, stance.ownHeight(returned + 40, returned + 9, millis * 1_000_000));
+
+        run(5000, 5, 0);
+        assertTrue(stance.follows(millis * 1_000_000));
+        isStrained = false;
+        run(4000, 5, 0);
+        assertFalse(stance.follows(millis * 1_000_000));
+        assertEquals(certified, stance.ownHeight(certified, 0, millis * 1_000_000));
+    }
+
     private void fallBehind() {
         while (!stance.isAside()) run(STEP_MILLIS, 5, 50);
     }
