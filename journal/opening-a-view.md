@@ -33,6 +33,12 @@ The price: f liars and one honest clock that is fast could take ledger time to t
 showed that on a healthy network, so it now takes 2f until f+1 views have failed. And a stall remains if exactly f
 members of a bare quorum have a tip that all other f+1 find to be in the future. To those, it looks just like two liars and two honest members that are slow to answer.
 
+A search found that stall in 8 of 3,400 seeds. In the one that we traced, a committee of four had lost a member, and its leader's clock had
+jumped 37 minutes ahead for 60 ms. A leader held its time back by the others' *offsets* from its own clock, which jumped with it. It voted for
+its own block, and with f = 1 that one tip was the base of every opening. The cure is to keep such tips from being made: the others' clocks are now
+carried forward by the monotonic clock, and a member votes only for a time that a quorum's clocks allow too. A notarization needs that anyway, and
+f liars cannot prevent it. What is left needs f+1 honest clocks that are fast at once, or a voter that has heard no heartbeat yet.
+
 ## Choosing among the NULLIFYs
 
 The rule says to try every five. That is 21 sets for seven members, and 6 × 10^15 for the largest committee. `Candidates` takes the quorum with the lowest tips,

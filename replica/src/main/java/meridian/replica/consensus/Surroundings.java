@@ -17,6 +17,9 @@ public interface Surroundings {
 
     long wallMillis();
 
+    /// The time that a quorum's clocks have reached, as far as this node hears them.
+    long quorumWallMillis();
+
     /// Whether the member in this seat has lately said that its clock shows this time or a later one.
     boolean hasClockPassed(int seat, long wallMillis);
 

@@ -82,7 +82,7 @@ final class Voter {
             Signature propose = link.kept ? null : link.signature;
             if (propose != null
                     && fits(link, uncertifiedBytes)
-                    && isTimely(link, parentTimeMillis, around.wallMillis())
+                    && isTimely(link, parentTimeMillis, votingMillis())
                     && inherit(path, link.header)
                     && guard.notarize(link.whole(), propose, this::cast)) {
                 link.kept = true;
@@ -112,6 +112,11 @@ final class Voter {
     /// Whether a vote for the block, which brings the uncertified bytes to this sum, is within the limit.
     static boolean fits(Link link, long uncertifiedBytes) {
         return link.sizeBytes() == 0 || uncertifiedBytes <= Limits.UNCERTIFIED_BYTES;
+    }
+
+    /// A vote becomes a tip, which later views may have to keep. So a fast clock must not back what no quorum would.
+    private long votingMillis() {
+        return Math.min(around.wallMillis(), around.quorumWallMillis());
     }
 
     static boolean isTimely(Link link, long parentTimeMillis, long wallMillis) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -35,6 +34,7 @@ public final class PeerHealth {
     private static final class Contact {
         final Deque<Long> roundTrips = new ArrayDeque<>();
         long roundTripNanos;
+        long clockMillis;
         long clockOffsetMillis;
         long heardNanos;
         boolean disconnected;
@@ -72,7 +72,8 @@ public final class PeerHealth {
         if (!(message instanceof Heartbeat heartbeat)) return;
         contact.heartbeat = heartbeat;
         contact.heartbeatNanos = arrivedNanos;
-        contact.clockOffsetMillis = heartbeat.wallMillis() - arrivedMillis + contact.roundTripNanos / 2 / 1_000_000;
+        contact.clockMillis = heartbeat.wallMillis() + contact.roundTripNanos / 2 / 1_000_000;
+        contact.clockOffsetMillis = contact.clockMillis - arrivedMillis;
         long roundTripNanos = arrivedNanos - heartbeat.echoNanos();
         if (heartbeat.echoNanos() == 0 || roundTripNanos < 0) return;
         contact.roundTrips.add(Math.min(roundTripNanos, timing.nanos(Span.MAX_TIMEOUT)));
@@ -115,13 +116,14 @@ public final class PeerHealth {
         return sorted.length == 0 ? 0 : sorted[Math.clamp(quorum - 2L, 0, sorted.length - 1)];
     }
 
-    /// How far this node must hold a block's time back, so that this many of the members that it hears accept it.
-    public long holdBackMillis(int members, long nowNanos) {
-        long[] offsets = LongStream.concat(
-                        LongStream.of(0), lively(nowNanos).mapToLong(contact -> contact.clockOffsetMillis))
-                .sorted()
-                .toArray();
-        return Math.max(0, -offsets[Math.max(0, offsets.length - members)] - Limits.CLOCK_LEAD_MILLIS / 2);
+    /// The time that the clocks of this many members have reached, among this node and those that it hears. The
+    /// others' are carried forward by the monotonic clock, so a jump of this node's own does not take them along.
+    public long timeReachedBy(int members, long ownMillis, long nowNanos) {
+        LongStream others = lively(nowNanos)
+                .mapToLong(contact -> contact.clockMillis + (nowNanos - contact.heartbeatNanos) / 1_000_000);
+        long[] clocks =
+                LongStream.concat(LongStream.of(ownMillis), others).sorted().toArray();
+        return clocks[Math.max(0, clocks.length - members)];
     }
 
     /// The peer's last heartbeat, unless a doubt in it would have lapsed.

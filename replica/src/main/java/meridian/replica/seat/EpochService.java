@@ -343,6 +343,11 @@ final class EpochService {
         }
 
         @Override
+        public long quorumWallMillis() {
+            return node.health().timeReachedBy(seat.committee().quorum(), seat.wallMillis(), seat.now());
+        }
+
+        @Override
         public boolean hasClockPassed(int member, long wallMillis) {
             Heartbeat last = heartbeats.latest().get(member);
             return last != null && last.wallMillis() >= wallMillis;

@@ -5,6 +5,7 @@ import java.util.function.IntSupplier;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
@@ -177,7 +178,9 @@ final class Proposer {
     private long timeToStampMillis() {
         int members =
                 heedsEveryClock ? seat.committee().size() : seat.committee().quorum();
-        return seat.wallMillis() - node.health().holdBackMillis(members, seat.now());
+        long ownMillis = seat.wallMillis();
+        long reachedMillis = node.health().timeReachedBy(members, ownMillis, seat.now());
+        return Math.min(ownMillis, reachedMillis + Limits.CLOCK_LEAD_MILLIS / 2);
     }
 
     /// Voters expect to hear from this node at every tick, for an idle interval after its last batches: see

@@ -34,8 +34,8 @@ class PeerHealthTest {
     @Test
     void liarsMoveNeitherTheRoundTripNorTheTimeWhileTheQuorumDoesWithoutThem() {
         assertEquals(20 * MILLI, health.quorumRoundTripNanos(5, NOW));
-        assertEquals(0, health.holdBackMillis(5, NOW));
-        assertTrue(health.holdBackMillis(7, NOW) > 59_000);
+        assertTrue(health.timeReachedBy(5, 0, NOW) >= 0);
+        assertTrue(health.timeReachedBy(7, 0, NOW) < -59_000);
     }
 
     @Test

@@ -116,6 +116,18 @@ class OpeningsTest {
     }
 
     @Test
+    void clocksThatJumpAheadLeaveNoTipsThatABareQuorumMustRefuse() {
+        Interference lost = loseAllVotes();
+        members.subList(0, 2).forEach(fast -> fast.setClockError(ofDays(1)));
+        nextBlock();
+        members.subList(0, 2).forEach(fast -> fast.setClockError(Duration.ZERO));
+        members.subList(5, 7).forEach(Host::kill);
+        lost.end();
+
+        assertServes(consortium);
+    }
+
+    @Test
     void tipsOnTwoBranchesOpenTheNextViewWithoutTheirProposer() {
         loseAllVotesOfTheFirstView();
         members.getFirst().corrupt(new Equivocator());
