@@ -70,6 +70,7 @@ members at the edge, with nothing in hand.
 | No bounds checks in the Vector API | 1,675 ns against 1,727, within the noise |
 | A wider window (`target_delay` of 60 ms) | The last row of the first table |
 | A low priority for the sealing thread | Not built. A starved thread would hold up every pause of the JVM |
+| Sealing evenly, or each member at its own time | Not built. At 60,000/s on separate machines, the usual worst p99 of a quarter-second was 51 ms in the last ten seconds of a run, beside sealing, and 54 in the first ten, before it began |
 | Several requests in flight while catching up | Not built. So a member that is restarted above about 1,000,000/s still cannot return until the rate falls |
 
 ## Vector hashing stays, without its race
