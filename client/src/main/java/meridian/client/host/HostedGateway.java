@@ -16,6 +16,7 @@ import meridian.client.day.BusinessDays;
 import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
 import meridian.client.store.AutomaticBackups;
+import meridian.client.store.BackupOwner;
 import meridian.client.store.BackupStatus;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
@@ -53,7 +54,8 @@ public final class HostedGateway implements AutoCloseable {
         var genesis = config.genesis();
         int bank = config.bank();
         data = config.data();
-        backups = new AutomaticBackups(config.backups(), data, genesis.domain(scheme), bank, config.paymentKey());
+        var owner = BackupOwner.of(genesis.domain(scheme), bank, config.handovers());
+        backups = new AutomaticBackups(config.backups(), data, owner, config.paymentKey());
         store = backups.openStore(resources);
         Groups.Place place = groups.join("gateway-" + bank, this::crashed);
         loop = place.loop();

@@ -11,7 +11,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.protocol.crypto.Signer;
-import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.ObjectStoreException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,7 @@ public final class AutomaticBackups implements AutoCloseable {
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
 
     private final Path data;
-    private final SigningDomain domain;
-    private final int bank;
+    private final BackupOwner owner;
     private final Duration interval;
     private final BackupShelf shelf;
     private final Semaphore dueEarly = new Semaphore(0);
@@ -38,24 +36,27 @@ public final class AutomaticBackups implements AutoCloseable {
 
     private @Nullable Thread thread;
 
-    public AutomaticBackups(BackupSettings settings, Path data, SigningDomain domain, int bank, Signer paymentKey) {
+    public AutomaticBackups(BackupSettings settings, Path data, BackupOwner owner, Signer paymentKey) {
         this.data = data;
-        this.domain = domain;
-        this.bank = bank;
+        this.owner = owner;
         interval = settings.interval();
         key = paymentKey;
-        shelf = new BackupShelf(settings.store(), domain, bank, () -> key, InstantSource.system());
+        shelf = new BackupShelf(settings.store(), owner, () -> key, InstantSource.system());
         emptyMillis = shelf.nowMillis();
     }
 
     /// Like [RocksStore#open], but an index that is missing or unreadable comes from the newest backup.
     public RocksStore openStore(RocksResources resources) {
         return RocksStore.open(
-                resources, data, domain.ledger(), bank, () -> BackupRestore.into(data, shelf, RESTORE_PATIENCE));
+                resources,
+                data,
+                owner.domain().ledger(),
+                owner.bank(),
+                () -> BackupRestore.into(data, shelf, RESTORE_PATIENCE));
     }
 
     public synchronized void start(RocksStore store) {
-        thread = Thread.ofPlatform().name("backup-" + bank).daemon().start(() -> run(store));
+        thread = Thread.ofPlatform().name("backup-" + owner.bank()).daemon().start(() -> run(store));
     }
 
     /// No backup that the old key signed will be trusted, so the next is made at once.

@@ -138,7 +138,9 @@ final class BackupRestore {
                 .filter(manifest -> manifest.files().stream().allMatch(file -> usable.containsAll(file.hashes())))
                 .max(comparingLong(
                         manifest -> manifest.summary().marker().head().sequence()));
-        if (newest.isEmpty()) warn("none of " + all.size() + " is whole and signed with this payment key");
+        if (newest.isEmpty())
+            warn("none of " + all.size()
+                    + " is whole, signed with this payment key, and as new as the last restart ceremony");
         return newest;
     }
 

@@ -19,7 +19,6 @@ import meridian.client.store.Manifest.Piece;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.Signer;
-import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.protocol.wire.MalformedException;
@@ -65,7 +64,7 @@ final class BackupShelf {
         /// Signs a manifest with the present key, stores it in place of the claim's last, and reads it back.
         void publish(Manifest manifest) throws ObjectStoreException {
             Manifest renewed = manifest.at(clock.millis());
-            var signed = new Manifest.Signed(renewed, domain.sign(key.get(), renewed));
+            var signed = new Manifest.Signed(renewed, owner.domain().sign(key.get(), renewed));
             byte[] bytes = signed.encoded();
             store.put(manifests + "/" + name, bytes.length, () -> new ByteArrayInputStream(bytes));
             if (!signed.equals(read(name))) throw new ObjectStoreException("a manifest came back changed");
@@ -79,22 +78,24 @@ final class BackupShelf {
     }
 
     private final ObjectStore store;
-    private final SigningDomain domain;
-    private final int bank;
+    private final BackupOwner owner;
     private final Supplier<Signer> key;
     private final InstantSource clock;
     private final String manifests;
     private final String pieces;
 
-    BackupShelf(ObjectStore store, SigningDomain domain, int bank, Supplier<Signer> key, InstantSource clock) {
+    BackupShelf(ObjectStore store, BackupOwner owner, Supplier<Signer> key, InstantSource clock) {
         this.store = store;
-        this.domain = domain;
-        this.bank = bank;
+        this.owner = owner;
         this.key = key;
         this.clock = clock;
-        String folder = "gateways/" + domain.ledger() + "/" + bank;
+        String folder = "gateways/" + owner.domain().ledger() + "/" + owner.bank();
         manifests = folder + "/manifests";
         pieces = folder + "/pieces";
+    }
+
+    BackupOwner owner() {
+        return owner;
     }
 
     long nowMillis() {
@@ -112,8 +113,9 @@ final class BackupShelf {
     /// Only the payment key in use vouches for a backup. Its holder could pay twice anyway, and a key that was replaced
     /// may be a thief's.
     boolean isTrusted(Manifest.Signed signed) {
-        return signed.manifest().summary().bank() == bank
-                && domain.verify(key.get().key(), signed.manifest(), signed.signature());
+        return signed.manifest().summary().bank() == owner.bank()
+                && signed.manifest().restartEpoch() == owner.restartEpoch()
+                && owner.domain().verify(key.get().key(), signed.manifest(), signed.signature());
     }
 
     List<Listed> manifests() throws ObjectStoreException {

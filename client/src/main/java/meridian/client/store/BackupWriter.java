@@ -82,7 +82,7 @@ final class BackupWriter {
             long takenMillis = shelf.nowMillis();
             IndexSummary summary = store.copyTo(copy).get();
             if (summary.isEmpty()) return false;
-            var manifest = new Manifest(summary, takenMillis, describe(copy));
+            var manifest = new Manifest(summary, shelf.owner().restartEpoch(), takenMillis, describe(copy));
             String name = upload(manifest, copy);
             last = manifest;
             LastBackup.in(data).write(manifest);
@@ -100,7 +100,9 @@ final class BackupWriter {
             return own.remove(listed.name()) || shelf.nowMillis() - listed.createdMillis() > UNREADABLE_KEPT.toMillis();
         }
         boolean isUnused = shelf.nowMillis() - signed.manifest().timeMillis() > BackupShelf.UNUSED_AFTER.toMillis();
-        return newest.covers(signed.manifest().summary()) && (own.remove(listed.name()) || isUnused);
+        boolean isSurpassed = newest.covers(signed.manifest().summary())
+                || signed.manifest().restartEpoch() < shelf.owner().restartEpoch();
+        return isSurpassed && (own.remove(listed.name()) || isUnused);
     }
 
     private List<Manifest.File> describe(Path copy) throws IOException, InterruptedException {

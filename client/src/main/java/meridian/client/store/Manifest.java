@@ -15,8 +15,9 @@ import meridian.protocol.wire.Writer;
 
 /// What one automatic backup consists of: the files of a store's copy, each as the hashes of its pieces.
 ///
+/// @param restartEpoch see [BackupOwner]
 /// @param timeMillis when a gateway last showed that it needs these pieces
-record Manifest(IndexSummary summary, long timeMillis, List<File> files) implements Signable {
+record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<File> files) implements Signable {
     static final int PIECE_BYTES = 32 << 20;
 
     private static final int VERSION = 1;
@@ -71,7 +72,7 @@ record Manifest(IndexSummary summary, long timeMillis, List<File> files) impleme
     }
 
     Manifest at(long laterMillis) {
-        return new Manifest(summary, laterMillis, files);
+        return new Manifest(summary, restartEpoch, laterMillis, files);
     }
 
     @Override
@@ -81,11 +82,11 @@ record Manifest(IndexSummary summary, long timeMillis, List<File> files) impleme
 
     static Manifest read(Reader in) {
         in.version(VERSION);
-        return new Manifest(IndexSummary.read(in), in.u64(), in.list(MAX_LISTED, File::read));
+        return new Manifest(IndexSummary.read(in), in.u64(), in.u64(), in.list(MAX_LISTED, File::read));
     }
 
     @Override
     public void write(Writer out) {
-        out.version(VERSION).put(summary).u64(timeMillis).list(files);
+        out.version(VERSION).put(summary).u64(restartEpoch).u64(timeMillis).list(files);
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class AutomaticBackupsTest {
     private static final SigningDomain DOMAIN = new SigningDomain(LEDGER, Ed25519.SCHEME);
+    private static final BackupOwner OWNER = new BackupOwner(DOMAIN, BANK, 0);
     private static final Signer KEY = key(1);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -208,11 +210,24 @@ class AutomaticBackupsTest {
     @Test
     void aBackupThatAnotherKeySignedIsPassedOver() throws Exception {
         try (var ours = new Life(shelf(honest));
-                var forger = new Life(new BackupShelf(honest, DOMAIN, BANK, () -> key(2), () -> Instant.EPOCH))) {
+                var forger = new Life(new BackupShelf(honest, OWNER, () -> key(2), () -> Instant.EPOCH))) {
             ours.backUp(1, 2);
             forger.backUp(9, 9);
         }
         assertEquals(2, restoredBatches());
+    }
+
+    @Test
+    void aBackupFromBeforeARestartCeremonyIsPassedOver() throws Exception {
+        try (var abandoned = new Life(shelf(honest))) {
+            abandoned.backUp(1, 4);
+        }
+        var restarted = new BackupShelf(honest, new BackupOwner(DOMAIN, BANK, 7), () -> KEY, InstantSource.system());
+        try (var life = new Life(restarted)) {
+            assertEquals(0, life.restoredBatches());
+            life.backUp(1, 2);
+            assertEquals(piecesOf(life), restarted.pieces());
+        }
     }
 
     @Test
@@ -321,7 +336,7 @@ class AutomaticBackupsTest {
     }
 
     private AutomaticBackups backupsOf(Path data, Duration interval) {
-        return new AutomaticBackups(new BackupSettings(faulty, interval), data, DOMAIN, BANK, key(3));
+        return new AutomaticBackups(new BackupSettings(faulty, interval), data, OWNER, key(3));
     }
 
     private long restoredBatches() {
@@ -331,7 +346,7 @@ class AutomaticBackupsTest {
     }
 
     private BackupShelf shelf(ObjectStore store) {
-        return new BackupShelf(store, DOMAIN, BANK, () -> KEY, () -> Instant.ofEpochMilli(nowMillis.get()));
+        return new BackupShelf(store, OWNER, () -> KEY, () -> Instant.ofEpochMilli(nowMillis.get()));
     }
 
     private static Set<Hash> piecesOf(Life life) {

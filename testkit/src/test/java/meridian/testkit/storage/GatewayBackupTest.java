@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
 import meridian.client.store.AutomaticBackups;
+import meridian.client.store.BackupOwner;
 import meridian.client.store.BackupSettings;
 import meridian.client.store.Backups;
 import meridian.client.store.IndexSummary;
@@ -70,8 +71,7 @@ class GatewayBackupTest {
         return new AutomaticBackups(
                 new BackupSettings(objects, Duration.ofMillis(200)),
                 dir.resolve(data),
-                genesis.domain(Ed25519.SCHEME),
-                0,
+                new BackupOwner(genesis.domain(Ed25519.SCHEME), 0, 0),
                 Ed25519.SCHEME.signer(new byte[32]));
     }
 }
