@@ -81,8 +81,8 @@ class HandoverTest {
 
     @Test
     void theNextEpochsFirstBlockGetsAnEarlyCertificateThoughVoidBlocksWereFinalizedAtItsHeight() {
-        await(HandoverTest::commitsInEpoch2);
-        consortium.runFor(ofMillis(100));
+        Duration ended = await(HandoverTest::proposesAnAct).at();
+        consortium.runFor(ofMillis(400));
 
         long firstHeight = consortium.committee().firstHeight();
         long signers = sent.stream()
@@ -94,6 +94,9 @@ class HandoverTest {
                 .distinct()
                 .count();
         assertTrue(signers >= consortium.committee().quorum(), signers + " signed an OUTCOME");
+        Duration calm = longestWait(ended.minusMillis(500), ended.minusMillis(100));
+        Duration added = longestWait(ended.minusMillis(100), ended.plusMillis(200)).minus(calm);
+        assertTrue(added.dividedBy(TRIP) <= 4, "three trips, and one for the lock: " + added);
     }
 
     @Test
