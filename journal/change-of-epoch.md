@@ -78,7 +78,7 @@ around a first swap, against 0 to 2 in a calm stretch as long:
 | As it runs today | 91 | 4 to 11 |
 | With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 9 | 1 to 8 |
 
-That machine was too busy to show what the flags gain in waits or cost in throughput, so they are not set. The gateways'
+That machine was too busy to show what the flags gain in waits or cost in throughput, so they were [set only later](leader-failure-on-machines.md#with-early-certificates). The gateways'
 handshakes with the newcomer are the other suspect, and were not timed.
 
 ## An outage inside a swap

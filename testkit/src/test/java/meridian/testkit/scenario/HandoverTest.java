@@ -95,7 +95,8 @@ class HandoverTest {
                 .count();
         assertTrue(signers >= consortium.committee().quorum(), signers + " signed an OUTCOME");
         Duration calm = longestWait(ended.minusMillis(500), ended.minusMillis(100));
-        Duration added = longestWait(ended.minusMillis(100), ended.plusMillis(200)).minus(calm);
+        Duration added =
+                longestWait(ended.minusMillis(100), ended.plusMillis(200)).minus(calm);
         assertTrue(added.dividedBy(TRIP) <= 4, "three trips, and one for the lock: " + added);
     }
 
