@@ -134,7 +134,7 @@ old states on members. The [manual](../docs/protocol.md#reads-and-early-certific
 | `HostileInputTest`, results under another position | **Weaker.** It moved the first statement's results, and most have none now. Restored, and it now requires that some were moved |
 | `Ceremony.hold` with `Owed` | **A gap.** A certificate with a liar's signature was not counted, so a plan that dropped one only ended the run. Closed |
 | `FailoverTest`, waiting for COMMITs | As strict, but the default wait was no longer tested. Added, with the same limit |
-| The plot `forks`, without a split opening and then a locked certificate | Added. It convicts three |
+| The plot `forks`, without a split opening and then a locked certificate | Added, and it convicts three. An honest opener orders the splitter's conviction at once, and no OUTCOME follows an act, so a liar must open that view. My first version missed that, passed four seeds by luck, and made no fork in two seeds of three |
 | `HandoverTest`, waiting for COMMITs | As strict for those callers. For early callers no test bounds what a swap adds |
 | `BehindTest` | Slightly weaker: taking batches may follow being current, within the same 5 s. The member now stands aside by design until it is level |
 | The fault run's status reports, `VerdictTest`, `Openings`, `SlowLeaderTest` | Stricter |

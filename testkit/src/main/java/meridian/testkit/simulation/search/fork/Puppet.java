@@ -34,6 +34,10 @@ final class Puppet implements Adversary {
                 .orElseThrow();
     }
 
+    int seat() {
+        return own.seat();
+    }
+
     ConsensusMessage.Proposal propose(BlockHeader block) {
         return requireNonNull(hands).propose(own, block);
     }
