@@ -4,29 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import meridian.protocol.chain.Opening;
-import meridian.protocol.chain.Block;
-import meridian.protocol.crypto.Hash;
-import meridian.protocol.chain.Batch;
-import meridian.protocol.committee.Committee;
-import meridian.replica.consensus.Candidates;
-import meridian.protocol.message.ClientMessage;
-import meridian.testkit.simulation.network.Envelope;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.chain.Trail;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.vote.Nullify;
+import meridian.replica.consensus.Candidates;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.network.Envelope;
 import meridian.testkit.simulation.network.Interference;
+import org.jspecify.annotations.Nullable;
 
 /// A voted certificate is dropped although two of its honest signers are in the next opening. Two liars name a higher
 /// tip
@@ -125,7 +125,10 @@ final class Desertion {
         Committee committee = scene.consortium().committee();
         int opener = committee.leaderSeat(left + 1);
         Map<Integer, Nullified> votes = requireNonNull(nullifies.get(left));
-        Puppet puppet = puppets.stream().filter(each -> each.seat() == opener).findFirst().orElse(null);
+        Puppet puppet = puppets.stream()
+                .filter(each -> each.seat() == opener)
+                .findFirst()
+                .orElse(null);
         if (puppet == null || batch == null || !votes.containsKey(opener)) return;
         Opening opening = Candidates.among(votes.values(), committee.quorum()).getFirst();
         Block first = ChainEnd.opened(opening, committee, Hash.ZERO)

@@ -14,7 +14,6 @@ import meridian.protocol.message.Message;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
-import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.network.Envelope;
@@ -27,7 +26,7 @@ final class Side {
     private final Customer customer;
     private final Reach reach;
     private final Set<String> machines = new HashSet<>();
-    private final Set<Statement> seconded = new HashSet<>();
+    private final Set<Signed<?>> seconded = new HashSet<>();
     private Consumer<Message> listener = _ -> {};
 
     Side(Scene scene, List<Puppet> puppets, List<SimNode> members, Customer customer, Reach reach) {
@@ -79,8 +78,9 @@ final class Side {
         members.forEach(member -> puppet.send(member.peer(), message));
     }
 
+    /// Once for each signer, since a member that has yet to enter the view drops what comes with the first.
     private void second(Signed<?> honest) {
-        if (!seconded.add(honest.statement())) return;
+        if (!seconded.add(honest)) return;
         for (Puppet puppet : puppets) {
             if (honest.statement() instanceof Vote vote) tell(puppet, new Voted(puppet.sign(vote)));
             if (honest.statement() instanceof Commit commit) tell(puppet, new Committed(puppet.sign(commit)));
