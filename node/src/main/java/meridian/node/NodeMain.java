@@ -32,11 +32,10 @@ public final class NodeMain {
             });
             OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
+            VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
-            var process = NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop);
-            // Its code keeps the optimising compiler busy for seconds, which loading and replay need first.
-            var _ = process.restored().thenRun(VectorHashing::start);
+            var _ = NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop);
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
         });
     }

@@ -47,7 +47,6 @@ public final class NodeProcess implements AutoCloseable {
     private static final HttpLimits LIMITS = new HttpLimits(4 << 20, 16 << 20, 256, 60_000);
 
     private final Resources resources = new Resources();
-    private final CompletableFuture<Void> restored = new CompletableFuture<>();
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
@@ -65,11 +64,6 @@ public final class NodeProcess implements AutoCloseable {
         var process = new NodeProcess(settings, genesis);
         process.resources.closeIfFails(() -> process.open(ports, onStop));
         return process;
-    }
-
-    /// Completes when it first has its state.
-    CompletableFuture<Void> restored() {
-        return restored;
     }
 
     private void open(Ports ports, Consumer<String> onStop) {
@@ -96,12 +90,6 @@ public final class NodeProcess implements AutoCloseable {
         replica.follower().listen(label);
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
-        replica.follower().listen(new FollowerListener() {
-            @Override
-            public void restored(Restored state) {
-                restored.complete(null);
-            }
-        });
         replica.start();
         network.start(ports.wrap(monitor.observing(replica)));
 
