@@ -76,9 +76,56 @@ A process with a host of its own keeps Shenandoah, with which every figure for w
 collector filled each gateway's whole heap. We did not measure one collector for both. The watchers' idle class went with
 the turns, and we did not measure all 54 nodes on one machine without it.
 
+## A second pass
+
+Early certificates, shared connections and sealing had landed, and about 200 of 9,600 classes came from outside the cache, nearly all of them
+lambdas. Replay already left the tree unhashed until its end. We started one member alone on the same files again and again: 15 million
+accounts, and 458 blocks with about half a million transfers to replay. The figures are CPU-seconds until it had its state, in three
+runs side by side on a busy machine.
+
+| Change | Flags | Before | After |
+|---|---|---|---|
+| Native SHA-256 where there is no optimising compiler. Java's was three fifths of the start | Small | 11.7 to 13.2 | 5.3 to 6.7 |
+| The signing record decodes only unreleased blocks. It had hashed up to two segments. That thread alone | Shared | 0.75 to 0.93 | 0.18 to 0.35 |
+| Vector hashing starts after the state is restored. This only moves the work, and was taken back: see below | Own host | 18.3 to 23.4 | 14.1 to 16.9 |
+| The start command reads no genesis, measures the machine once, and sets up JSON beside the command line | | 1.6 | 1.5 |
+
+The last row is mostly overlap, and wall times on that machine were too noisy to show it.
+
+**A standby loads on demand.** It has no use for its state while the ledger stands still, so it loads once a peer shows a recent certificate,
+once it learns of its seat, or after 5 s. This knows nothing of hosts or of other processes. The turns had held back a node that had just been
+seated; here any peer's handover releases it. The price is that a standby is ready some seconds after the ledger, and that a handover which
+no member has stored yet is followed by the newcomer's loading and not overlapped with it.
+
+`testkit/drills/blackout`, on a 32-core virtual machine that ran nothing else, with all of the above:
+
+| Build | Members have their state, median s | Last bank, s | CPU-seconds by then: member | Gateway | Standby |
+|---|---|---|---|---|---|
+| Before | 8.5, 8.0, 8.8 | 10.8, 11.0, 11.9 | 12.6 | 4.0 | 10.4 |
+| After | 6.1, 6.4, 6.4 | 8.5, 8.6, 9.4 | 10.8 | 3.5 | 5.1 |
+
+The machine's host withheld 3% of the CPU time in the first row and none in the second, and the gateways, which did not change, were a
+tenth cheaper. So about half of the gain may be drift. The standby's column is not.
+
+With `--apart`, four members and three gateway processes each had four cores of their own.
+
+| Build | Members load, s | And replay, s | Last bank, s | Waits normal, s after the first certificate |
+|---|---|---|---|---|
+| Before | 1.3, 1.2 | 0.8, 0.7 | 5.0, 4.4 | Not measured |
+| After, with vector hashing put off (`aa4eb1cb`) | 2.5, 1.1; 2.2, 1.1 | 1.4, 1.3; 1.6, 1.2 | 6.2, 5.4; 7.0, 5.8 | 5.6, 6.9 in the second run |
+
+That is worse. The threads' times suggest that both first rounds had no finished snapshot yet and began at the genesis, so the rows may not
+replay the same amount. A run that differed only in the vector hashing hit its time limit and gave nothing. With no gain shown, and
+[a stall on record](crowded-restart.md#wrong-guesses) from putting it off, we took that change back. What remains was not timed in this layout.
+
+| Looked at | Found |
+|---|---|
+| The first touch of memory | Up to a third of a start when the virtual machine's host has to back the pages, and a few percent when it has them. It is the main reason why equal runs differ |
+| The weights of a snapshot's work | 1,762 small blocks took 2.1 CPU-seconds to replay, and the 458 large ones 2.4, so they stay |
+| One set of flags for each role | A member costs 8.0 to 8.9 with the shared host's and 13.8 to 18.0 with those of its own host, so a crowded host cannot take the latter. The former leave code that runs once a block unoptimised for minutes, and we could not measure what that does to waits. Both stay |
+| A member that is warm when it says that it serves | Its compilers use 2 to 7 CPU-seconds by the first certificate, and this JDK cannot store compiled code. Waiting for them would lengthen the outage by as much. Only a [spare gateway](gateway-failover.md#the-cold-spare) has idle time, and it now uses it |
+
 ## Left
 
-- In the drill, execution takes 2 CPU-seconds in each member and standby, and is the largest item. Most of it is
-  probably replay, which more frequent snapshots would cut.
-- A process still says that it serves before its hot code is compiled.
+- A member is still several times above its floor. What is left is spread over the interpreter, the compilers, hashing and fresh memory.
 - One gateway process for a host's banks would save up to 11 of the host's 35 CPU-seconds.

@@ -105,3 +105,32 @@ The core alone in four sites, 60,000/s over HTTP, one run each with no wrong ans
 | `6364ade0`, whose spare waits longer for a writer that has been late | 420 ms | **1,154 ms** | 222 ms |
 
 The aim was 1 s. The second row had noisier machines, so it does not show what the longer wait costs. Neither freeze was profiled.
+
+## The cold spare
+
+We sampled the spare for the 1.5 s after its writer was frozen, with six banks at 12,000/s over HTTPS, which is one gateway
+machine's share. The suspect was right. Its compilers used 8 CPU-seconds in that time, the HTTP threads 3.8 and the banks'
+loops 1.9. What the spare does anyway was warm: TLS records, signatures and the index. What was cold was Netty's HTTP codec,
+the routes and JSON.
+
+| Option | Verdict |
+|---|---|
+| Method profiles in the start-up cache | They hold no code, and [made a start worse](cheap-start.md#each-change-by-itself) |
+| Send the spare a share of the real calls | They would take a round trip longer, and a bank's callers are not ours to steer |
+| A throwaway ledger inside the gateway | It would warm the writer's loop too, but puts the node's code into every gateway |
+| The spare calls a loopback server of its own, whose one route reads transfers and writes outcomes | Chosen. It cannot reach the ledger. It begins only when every bank is a spare on a running ledger, so no outage is longer for it |
+
+Four members and six banks at 12,000/s over HTTPS, on a 32-core virtual machine with no distance, one run each and no wrong answer. The cut dropped
+every packet that the writer's process sent.
+
+| Writer | Spare | Longest wait | Over 40 ms for | Its CPU-seconds in 1.5 s: compilers | HTTP |
+|---|---|---|---|---|---|
+| Frozen | Cold | 358 ms | 0.7 s | 13.6 | 3.2 |
+| Frozen | Rehearsed | 280 ms | 0.4 s | 7.2 | 1.9 |
+| Cut off | Rehearsed | 290 ms | 0.4 s | 5.2 | 2.1 |
+
+That machine had cores to spare for the compilers, which hides much of the cold cost. Separate machines were not timed again.
+
+About 200 ms pass before the opening in either case: the benchmark's client waits 100 ms before it tries the spare, and the spare
+another 100 for the writer. Across sites two or three certificates come on top, so the goal of 300 ms needs a caller that turns sooner.
+A writer is not rehearsed. After an outage its backlog does that at once, and any rehearsal would come out of the same cores.
