@@ -200,9 +200,54 @@ class VerdictTest {
         else assertBreaks(Promise.STATUS_TRUE);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "NO_CREDITOR, AC03, 40/0, true",
+        "NO_CREDITOR, AC03, 41/0, false",
+        "NO_CREDITOR, AM05, '', false",
+        "PLAIN, AM05, '', true",
+        "PLAIN, DS02, 40/0, false",
+        "OTHER_CURRENCY, AM03, 40/0, false"
+    })
+    void aRejectedIdRepeatsItsStatusAndNamesAllElseAsADuplicate(
+            Wording wording, String code, String place, boolean isRight) throws IOException {
+        run.report(Wording.NO_CREDITOR, "RJCT", "AC03", "40/0", Wording.NO_CREDITOR);
+        run.report(wording, "RJCT", code, place, wording);
+        if (isRight) assertBreaks();
+        else assertBreaks(Promise.STATUS_TRUE);
+    }
+
+    @Test
+    void aDuplicateOfNothingIsFound() throws IOException {
+        run.report(Wording.PLAIN, "RJCT", "AM05", "", Wording.PLAIN);
+        assertBreaks(Promise.STATUS_TRUE);
+    }
+
+    @Test
+    void aLaterTwinThatIsPaidUnderAnotherMessagesFirstIdIsFound() throws IOException {
+        run.payOrder(40);
+        run.report(Wording.NO_CREDITOR, "RJCT", "AC03", "39/0", Wording.NO_CREDITOR);
+        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.OTHER_TEXT, Wording.PLAIN);
+        assertBreaks(Promise.STATUS_TRUE);
+    }
+
+    @Test
+    void aReadBelowAStatusReportIsFound() throws IOException {
+        run.report(Wording.NO_CREDITOR, "RJCT", "AC03", "40/0", Wording.NO_CREDITOR);
+        run.readBalance(27, 30, 0);
+        assertBreaks(Promise.READS_ADVANCE);
+    }
+
+    @Test
+    void aLookupThatNamesNoCertificateIsFound() throws IOException {
+        run.lookUp(2, 0, 10, new Span(0, 1, Status.APPLIED, "", 10, 0, true, Basis.NONE));
+        assertBreaks(Promise.CERTIFICATE_NAMED);
+    }
+
     @Test
     void aPaidTransactionInAnotherRowIsNamedAsADuplicate() throws IOException {
         run.payOrder(40);
+        run.report(Wording.NO_CREDITOR, "RJCT", "AC03", "39/0", Wording.NO_CREDITOR, Wording.PLAIN);
         run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.NO_CREDITOR, Wording.PLAIN);
         run.report(Wording.PLAIN, "RJCT", "AM05", "", Wording.PLAIN);
         assertBreaks();

@@ -63,6 +63,7 @@ final class Answers {
             case Event.BalanceRead read ->
                 checkHeight(read, read.bank(), read.sentMicros(), read.minHeight(), read.height());
             case Event.FeedPage page -> checkHeight(page, page.bank(), page.sentMicros(), 0, page.asOf());
+            case Event.Report report -> hear(report.atMicros(), report.bank(), report.height());
             case Event.Expectation(long at, var promise, String what, String expected, String actual) ->
                 findings.require(
                         promise,
@@ -107,10 +108,13 @@ final class Answers {
 
     /// An early answer is held against the ledger like any other.
     private void checkBasis(Event.Write write, Span span) {
-        boolean isNamed = span.status().isCertified() == (span.basis() != Basis.NONE);
         boolean isAwaited = write.call() != Call.HEDGE || !span.basis().isEarly();
-        findings.require(CERTIFICATE_NAMED, isNamed && isAwaited, () -> describe(write, span));
+        findings.require(CERTIFICATE_NAMED, isNamed(span) && isAwaited, () -> describe(write, span));
         byBasis[span.basis().ordinal()] += span.count();
+    }
+
+    private static boolean isNamed(Span span) {
+        return span.status().isCertified() == (span.basis() != Basis.NONE);
     }
 
     String line() {
@@ -161,6 +165,7 @@ final class Answers {
         Span answer = lookup.answer();
         checkHeight(lookup, lookup.bank(), lookup.sentMicros(), lookup.minHeight(), lookup.asOf());
         if (answer.status().isCertified()) checkCertified(lookup.atMicros(), lookup.bank(), answer, answer.first());
+        findings.require(CERTIFICATE_NAMED, isNamed(answer), lookup::toString);
         long place = ledger.placeOf(lookup.bank(), answer.first());
         boolean isTrue = switch (answer.status()) {
             case APPLIED, DECLINED, CANCELLED -> answer.height() <= lookup.asOf();

@@ -66,7 +66,36 @@ final class Reports {
                 if (!flaw.isEmpty()) return flaw;
             }
         }
+        return flawInOwners(told);
+    }
+
+    /// An id holds one content, whether it was paid or rejected. So one content at most gets anything but `AM05`
+    /// under it, and always the same. Without a UETR the content is the whole message, and only the message that
+    /// holds the first row's id is paid.
+    private static String flawInOwners(List<Report> told) {
+        List<Report> owners =
+                told.stream().filter(report -> !report.code().equals("AM05")).toList();
+        if (!told.isEmpty() && owners.stream().noneMatch(owner -> idOf(owner) == 0)) return "a duplicate of nothing";
+        for (Report owner : owners) {
+            for (Report other : told) {
+                boolean isSame = owner.hasUetr()
+                        ? owner.wording() == other.wording()
+                        : owner.message().equals(other.message());
+                if (idOf(owner) == 0 && !isSame && isSettled(other)) return "paid under another's id";
+                if (idOf(owner) != idOf(other)) continue;
+                if (isSame && !statusOf(owner).equals(statusOf(other))) return "a resend with another status";
+                if (!isSame && !other.code().equals("AM05")) return "a duplicate that is not named";
+            }
+        }
         return "";
+    }
+
+    private static int idOf(Report report) {
+        return report.hasUetr() ? 0 : rowOf(report);
+    }
+
+    private static String statusOf(Report report) {
+        return String.join(" ", report.status(), report.code(), report.place());
     }
 
     /// Whatever else comes under a paid id is named as a duplicate. Without a UETR an id belongs to a place in the
@@ -96,7 +125,6 @@ final class Reports {
     }
 
     private static String describe(Report report) {
-        return "%s in %s: %s %s %s"
-                .formatted(report.wording(), report.message(), report.status(), report.code(), report.place());
+        return "%s in %s: %s".formatted(report.wording(), report.message(), statusOf(report));
     }
 }

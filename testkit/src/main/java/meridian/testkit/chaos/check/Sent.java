@@ -36,11 +36,12 @@ final class Sent {
         int bank = write.bank();
         for (Span span : write.answers()) {
             (write.call() == Call.CANCEL ? cancels : transfers).get(bank).set(span.first(), span.end());
-            if (write.call() != Call.SEND && write.call() != Call.RETRY && write.call() != Call.HEDGE) continue;
+            boolean isSecond = write.call() == Call.HEDGE || write.call() == Call.RACE;
+            if (write.call() != Call.SEND && write.call() != Call.RETRY && !isSecond) continue;
             refusedLast.get(bank).set(span.first(), span.end(), span.status() == Status.REFUSED);
             if (span.status() != Status.REFUSED) notRefused.get(bank).set(span.first(), span.end());
             if (span.status() == Status.TIMED_OUT
-                    || write.call() == Call.HEDGE
+                    || isSecond
                     || hasTwoGateways(bank, write.atMicros())) {
                 overlapped.get(bank).set(span.first(), span.end());
             }

@@ -13,5 +13,6 @@ public enum Episode {
     TAKEOVER,
     GOVERNANCE,
     FAILOVER,
-    DUEL
+    DUEL,
+    STRANDED
 }

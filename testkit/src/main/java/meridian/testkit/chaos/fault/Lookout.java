@@ -80,6 +80,10 @@ public final class Lookout {
         await(CATCHING, () -> caught.contains(node.name()) && provedByWatchers.contains(node.name()));
     }
 
+    void awaitProved(Entry node) throws InterruptedException {
+        await(CATCHING, () -> provedByWatchers.contains(node.name()));
+    }
+
     private List<Entry> laggards() {
         Survey survey = look();
         var laggards = new ArrayList<>(cluster.nodes());

@@ -89,6 +89,7 @@ public final class Nemesis {
             case GOVERNANCE -> govern();
             case FAILOVER -> failOver();
             case DUEL -> duel();
+            case STRANDED -> strandEarlyAnswers();
         }
     }
 
@@ -127,6 +128,32 @@ public final class Nemesis {
         levers.heal(Stream.concat(members.stream(), cluster.gatewayProcesses().stream())
                 .toList());
         excuse(fromMicros, _ -> true);
+    }
+
+    /// A blackout while banks hold early answers whose blocks are final nowhere, which a plain one seldom meets. The
+    /// fault budget is used up meanwhile: a member equivocates if it can be replaced, and the rest lose their disks.
+    private void strandEarlyAnswers() throws IOException, InterruptedException {
+        List<Entry> faulty = members.subList(0, f);
+        List<Entry> cheats = faulty.subList(0, standbys > 0 ? 1 : 0);
+        long fromMicros = recorder.nowMicros();
+        for (Entry member : members.subList(f, 2 * f)) levers.drill(member, "stonewall");
+        for (Entry cheat : cheats) {
+            recorder.add(at -> new Event.Cheat(at, cheat.name()));
+            levers.drill(cheat, "equivocate");
+        }
+        levers.drill(members.get(2 * f), "stonewall");
+        for (Entry cheat : cheats) lookout.awaitProved(cheat);
+        sleep(300, 1000);
+        recorder.note("the last COMMIT certificate is of height " + lookout.look().height());
+        levers.kill(cluster.processes());
+        for (Entry member : faulty.subList(cheats.size(), f)) levers.wipe(member);
+        // Standbys too, since the cheat's seat may be passing to one.
+        levers.heal(cluster.processes().stream()
+                .filter(process -> process.kind() != ProcessKind.WATCHER)
+                .toList());
+        excuse(fromMicros, _ -> true);
+        levers.healAll();
+        for (Entry cheat : cheats) lookout.awaitCaught(cheat);
     }
 
     /// Members and gateways stop and go on again several times a second, so that quorums come and go mid-step.

@@ -19,6 +19,8 @@ public sealed interface Event {
         RETRY,
         /// The same again on another connection, while an attempt is under way. It waits for the COMMIT certificate.
         HEDGE,
+        /// A hedge that takes the first certificate, so that two gateways may each answer early.
+        RACE,
         /// The same again, when all have an outcome.
         REPEAT,
         /// An id that has an outcome, with another amount.
@@ -51,7 +53,12 @@ public sealed interface Event {
             String status,
             String code,
             String place)
-            implements Event {}
+            implements Event {
+        /// Zero if it has no place.
+        public long height() {
+            return place.isEmpty() ? 0 : Long.parseLong(place.substring(0, place.indexOf('/')));
+        }
+    }
 
     /// A transfer's outcome or receipt, as of a height.
     record Lookup(long atMicros, long sentMicros, int bank, long minHeight, long asOf, Span answer) implements Event {}

@@ -19,6 +19,7 @@ final class Bank {
     private static final Duration READ_PAUSE = Duration.ofMillis(100);
     private static final Duration ORDER_PAUSE = Duration.ofSeconds(1);
     private static final int FORGOTTEN_ONE_IN = 8;
+    private static final int READ_BACK_ONE_IN = 4;
     private static final int CONCURRENT_RETRIES = 6;
 
     /// Beyond this many unsettled arrays, new ones hold one transfer: enough to see when service is back.
@@ -76,6 +77,11 @@ final class Bank {
         unsettled.decrementAndGet();
         if (!answers.stream().allMatch(span -> span.status().isCertified())) return;
         remember(array, dice);
+        if (answers.getLast().basis().isEarly() && dice.nextInt(READ_BACK_ONE_IN) == 0) {
+            SplittableRandom own = dice.split();
+            Span early = answers.getLast();
+            crew.start(() -> readBack(early, own));
+        }
         // As a caller does that crashed before it stored the answer. A gateway that is paused hears this as it wakes.
         if (dice.nextInt(FORGOTTEN_ONE_IN) == 0) teller.send(Call.REPEAT, array.first(), array.count(), dice);
     }
@@ -107,6 +113,16 @@ final class Bank {
             case 4 -> teller.readBalance(teller.plan().any(teller.bank(), dice), minHeight, true);
             case 5 -> teller.fetchReceipt(anySerial(dice), minHeight);
             default -> teller.lookUp(anySerial(dice), minHeight);
+        }
+    }
+
+    /// Reads what an early answer has just told, at either gateway, when its COMMIT certificate may not exist yet.
+    private void readBack(Span early, SplittableRandom dice) {
+        long minHeight = dice.nextBoolean() ? early.height() : 0;
+        switch (dice.nextInt(3)) {
+            case 0 -> teller.readBalance(teller.plan().transfer(teller.bank(), early.first()).from(), minHeight, false);
+            case 1 -> teller.fetchReceipt(early.first(), minHeight);
+            default -> teller.lookUp(early.first(), minHeight);
         }
     }
 

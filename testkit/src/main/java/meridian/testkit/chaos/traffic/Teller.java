@@ -44,6 +44,7 @@ record Teller(
     private static final String TRANSFERS = "/v1/transfers";
     private static final int MESSAGES_ONE_IN = 8;
     private static final int HEDGED_ONE_IN = 8;
+    private static final int RACED_ONE_IN = 16;
     private static final int MAX_HEDGE_MILLIS = 50;
 
     Teller(int bank, Api api, Plan plan, Genesis genesis, Recorder recorder, AtomicLong newestHeight) {
@@ -61,12 +62,14 @@ record Teller(
         boolean isMessage = isDrawn || (call != Call.ALTER && sealed.contains(first));
         Api way = api.attempt(dice);
         long sentMicros = recorder.nowMicros();
-        boolean isHedged = (call == Call.SEND || call == Call.RETRY) && dice.nextInt(HEDGED_ONE_IN) == 0;
-        if (!isHedged) return send(way, sentMicros, call, first, count, isMessage);
+        boolean isHedged = dice.nextInt(HEDGED_ONE_IN) == 0;
+        boolean goesTwice = (call == Call.SEND || call == Call.RETRY) && (isHedged || dice.nextInt(RACED_ONE_IN) == 0);
+        if (!goesTwice) return send(way, sentMicros, call, first, count, isMessage);
         var earlier = new FutureTask<>(() -> send(way, sentMicros, call, first, count, isMessage));
         Thread.startVirtualThread(earlier);
         Thread.sleep(dice.nextInt(MAX_HEDGE_MILLIS));
-        List<Span> second = send(way.beside(), recorder.nowMicros(), Call.HEDGE, first, count, isMessage);
+        Call copy = isHedged ? Call.HEDGE : Call.RACE;
+        List<Span> second = send(way.beside(), recorder.nowMicros(), copy, first, count, isMessage);
         try {
             return earlier.get().stream().anyMatch(span -> span.status() == Status.REFUSED) ? second : earlier.get();
         } catch (ExecutionException e) {
