@@ -14,6 +14,7 @@ import meridian.client.GatewayState;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
 import meridian.client.UnavailableException;
+import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
@@ -96,11 +97,11 @@ final class Reads {
         });
     }
 
-    /// An outcome never changes, so the index answers for it. "Unused" needs a certified head with no batch unknown
-    /// here, and only the writer knows what is on its way.
+    /// An outcome never changes, so the index answers for it. "Unused" and "pending" need a certified head with no batch
+    /// unknown here, and only the writer knows what is on its way.
     CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos) {
         Lookup known = find(id);
-        if (known.answer() != null && known.asOf() >= minHeight) return completedFuture(known);
+        if (isCertified(known) && known.asOf() >= minHeight) return completedFuture(known);
         Supplier<CompletableFuture<Lookup>> again = () -> lookup(id, minHeight, deadlineNanos);
         if (known.answer() == null && tenure.seeksWriter() && !tenure.isOpening()) {
             return spare.lookUp(id, floor(minHeight), deadlineNanos)
@@ -110,9 +111,14 @@ final class Reads {
         }
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Lookup found = find(id);
-            if (found.answer() != null) return completedFuture(found);
+            if (isCertified(found)) return completedFuture(found);
+            ChainHead last = head.proof.state().head();
+            // An open id's own batch may be on the chain already, with results that have not come yet.
+            boolean holds = found.answer() == null
+                    ? tenure.knowsAllUpTo(last)
+                    : last.sequence() <= tenure.chain().length();
             long asOf = head.anchor.commit().height();
-            if (tenure.knowsAllUpTo(head.proof.state().head())) return completedFuture(new Lookup(null, asOf));
+            if (holds) return completedFuture(new Lookup(found.answer(), found.kind(), asOf));
             return later(deadlineNanos, "the gateway is behind its chain", again);
         });
     }
@@ -149,9 +155,12 @@ final class Reads {
     /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
     Lookup find(UUID id) {
         Lookup found = tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
-        Answer answer = found.answer();
-        boolean isCertified = answer != null && answer.status().isCertified();
-        return isCertified ? new Lookup(answer, found.kind(), floor.certifiedHeight()) : found;
+        return isCertified(found) ? new Lookup(found.answer(), found.kind(), floor.certifiedHeight()) : found;
+    }
+
+    private static boolean isCertified(Lookup lookup) {
+        Answer answer = lookup.answer();
+        return answer != null && answer.status().isCertified();
     }
 
     private long floor(long minHeight) {

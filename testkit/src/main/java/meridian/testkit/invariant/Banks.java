@@ -158,11 +158,11 @@ public final class Banks {
             long certified = answer == null ? 0 : certifiedHeightFor(answer);
             heldAt(lookup.asOf(), isOutcome ? checker.early().height() : 0);
             Placement placement = placementOf(bank, id);
-            if (answer == null) {
+            if (answer == null || !isOutcome) {
                 CERTIFIED_IS_TRUE.require(
                         placement == null || placement.height() > lookup.asOf(),
                         () -> gateway + " did not find " + placement + " as of " + lookup.asOf());
-            } else if (answer.status().isCertified()) {
+            } else {
                 recordOf(bank).requireTrue(id, answer, Math.min(certified, lookup.asOf()));
                 recordOf(bank).countIfFirst(id, answer);
             }

@@ -278,6 +278,12 @@ class VerdictTest {
     }
 
     @Test
+    void anIdCalledPendingAtAHeightThatHasItsOutcomeIsFound() throws IOException {
+        run.lookUp(23, 0, 20, Span.open(4, 1, Status.PENDING));
+        assertBreaks(Promise.READS_TRUE);
+    }
+
+    @Test
     void aRefusedTransferThatAppliedIsFound() throws IOException {
         run.rows.add(new Row(31, 0, 3, Status.APPLIED));
         assertBreaks(Promise.REFUSED_STAYS_OUT);

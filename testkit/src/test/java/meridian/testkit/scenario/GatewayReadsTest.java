@@ -252,10 +252,25 @@ class GatewayReadsTest {
     @Test
     void aGatewayThatHasNotHeardOfATakeoverDoesNotCallTheNewWritersIdUnused() {
         SimGateway old = bank.gateway();
+        learnTheFloor();
         consortium.network().drop(envelope -> envelope.isTo(old) && !isHead(envelope.message()));
         bank.switchTo(bank.addSpare());
         Payment payment = consortium.awaitCertificate(alice.pay(bob, 10));
         var lookup = old.lookup(payment.operation().id(), payment.answer().height());
+        consortium.await("the lookup to end", lookup::isDone);
+
+        assertTrue(lookup.isCompletedExceptionally());
+    }
+
+    @Test
+    void anIdIsNotCalledPendingAtAHeightThatHasItsOutcome() {
+        SimGateway gateway = bank.gateway();
+        learnTheFloor();
+        consortium.network().drop(envelope -> envelope.isTo(gateway) && !isHead(envelope.message()));
+        Payment payment = alice.pay(bob, 10);
+        consortium.runFor(ofSeconds(1));
+        assertEquals(10, bob.bank().awaitRead(other -> other.feed(1)).entries().getFirst().change());
+        var lookup = gateway.lookup(payment.operation().id(), consortium.height());
         consortium.await("the lookup to end", lookup::isDone);
 
         assertTrue(lookup.isCompletedExceptionally());
@@ -318,6 +333,11 @@ class GatewayReadsTest {
         var cut = new Finding.Feed(new FeedPage(page.bank(), page.start(), List.of(first), end));
         return new ClientMessage.Reply(
                 reply.id(), reply.handovers(), store.anchor(first.height()).orElseThrow(), cut);
+    }
+
+    /// Until a poll has been answered every read fails, which would prove nothing.
+    private void learnTheFloor() {
+        assertEquals(100, balanceOfAlice());
     }
 
     private static boolean isHead(Message message) {

@@ -169,8 +169,8 @@ final class Answers {
         long place = ledger.placeOf(lookup.bank(), answer.first());
         boolean isTrue = switch (answer.status()) {
             case APPLIED, DECLINED, CANCELLED -> answer.height() <= lookup.asOf();
-            case UNUSED -> place == Place.NONE || Place.height(place) > lookup.asOf();
-            case PENDING, FAILED, TIMED_OUT -> true;
+            case UNUSED, PENDING -> place == Place.NONE || Place.height(place) > lookup.asOf();
+            case FAILED, TIMED_OUT -> true;
             case REFUSED, CONFLICT, INVALID -> false;
         };
         findings.require(READS_TRUE, isTrue, () -> lookup + " although it is " + Place.describe(place));
