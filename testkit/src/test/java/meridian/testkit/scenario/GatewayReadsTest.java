@@ -269,7 +269,13 @@ class GatewayReadsTest {
         consortium.network().drop(envelope -> envelope.isTo(gateway) && !isHead(envelope.message()));
         Payment payment = alice.pay(bob, 10);
         consortium.runFor(ofSeconds(1));
-        assertEquals(10, bob.bank().awaitRead(other -> other.feed(1)).entries().getFirst().change());
+        assertEquals(
+                10,
+                bob.bank()
+                        .awaitRead(other -> other.feed(1))
+                        .entries()
+                        .getFirst()
+                        .change());
         var lookup = gateway.lookup(payment.operation().id(), consortium.height());
         consortium.await("the lookup to end", lookup::isDone);
 

@@ -40,9 +40,7 @@ final class Sent {
             if (write.call() != Call.SEND && write.call() != Call.RETRY && !isSecond) continue;
             refusedLast.get(bank).set(span.first(), span.end(), span.status() == Status.REFUSED);
             if (span.status() != Status.REFUSED) notRefused.get(bank).set(span.first(), span.end());
-            if (span.status() == Status.TIMED_OUT
-                    || isSecond
-                    || hasTwoGateways(bank, write.atMicros())) {
+            if (span.status() == Status.TIMED_OUT || isSecond || hasTwoGateways(bank, write.atMicros())) {
                 overlapped.get(bank).set(span.first(), span.end());
             }
         }

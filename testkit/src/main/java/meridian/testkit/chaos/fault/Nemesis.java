@@ -130,8 +130,8 @@ public final class Nemesis {
         excuse(fromMicros, _ -> true);
     }
 
-    /// A blackout while banks hold early answers whose blocks are final nowhere, which a plain one seldom meets. The
-    /// fault budget is used up meanwhile: a member equivocates if it can be replaced, and the rest lose their disks.
+    /// A blackout while banks hold early answers whose blocks are final nowhere, which a plain one seldom meets.
+    /// Of f members meanwhile, one equivocates if it can be replaced, and the rest lose their disks.
     private void strandEarlyAnswers() throws IOException, InterruptedException {
         List<Entry> faulty = members.subList(0, f);
         List<Entry> cheats = faulty.subList(0, standbys > 0 ? 1 : 0);
@@ -144,7 +144,8 @@ public final class Nemesis {
         levers.drill(members.get(2 * f), "stonewall");
         for (Entry cheat : cheats) lookout.awaitProved(cheat);
         sleep(300, 1000);
-        recorder.note("the last COMMIT certificate is of height " + lookout.look().height());
+        recorder.note(
+                "the last COMMIT certificate is of height " + lookout.look().height());
         levers.kill(cluster.processes());
         for (Entry member : faulty.subList(cheats.size(), f)) levers.wipe(member);
         // Standbys too, since the cheat's seat may be passing to one.

@@ -120,7 +120,9 @@ final class Bank {
     private void readBack(Span early, SplittableRandom dice) {
         long minHeight = dice.nextBoolean() ? early.height() : 0;
         switch (dice.nextInt(3)) {
-            case 0 -> teller.readBalance(teller.plan().transfer(teller.bank(), early.first()).from(), minHeight, false);
+            case 0 ->
+                teller.readBalance(
+                        teller.plan().transfer(teller.bank(), early.first()).from(), minHeight, false);
             case 1 -> teller.fetchReceipt(early.first(), minHeight);
             default -> teller.lookUp(early.first(), minHeight);
         }
