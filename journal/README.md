@@ -58,6 +58,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [iso20022](iso20022.md): ISO 20022 and statements.
 - [message-seals](message-seals.md): Binding a pacs.008 status to the transaction that was sent.
 - [iban-directory](iban-directory.md): The IBAN directory on disk.
+- [short-receipts](short-receipts.md): Receipts that do not repeat history.
+- [day-index](day-index.md): Reports from running totals and an index.
 - [bulk-commands](bulk-commands.md): A million rows from the command line.
 
 ## Speed and operation
