@@ -73,9 +73,9 @@ public final class DayBook implements AutoCloseable {
         if (!closed && follower.getState() == Thread.State.NEW) follower.start();
     }
 
-    /// Starts if it was started in an earlier run. Otherwise the first report starts it, and reads its own day from
-    /// the feed. Starting with every gateway would spare that, but costs a fifth more of its CPU and an unknown part of
-    /// the p99: see `journal/day-index.md`.
+    /// Starts if it was started in an earlier run. Otherwise the first report starts it, and reads its own day
+    /// from the feed. Starting with every gateway would spare that, but takes a fifth of its CPU and an unknown
+    /// part of the p99: see `journal/day-index.md`.
     public void resume() {
         try (DirectoryStream<Path> kept = Files.newDirectoryStream(data, FOLDERS + "*")) {
             if (kept.iterator().hasNext()) start();
