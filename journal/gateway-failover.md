@@ -118,7 +118,7 @@ the routes and JSON.
 | Method profiles in the start-up cache | They hold no code, and [made a start worse](cheap-start.md#each-change-by-itself) |
 | Send the spare a share of the real calls | They would take a round trip longer, and a bank's callers are not ours to steer |
 | A throwaway ledger inside the gateway | It would warm the writer's loop too, but puts the node's code into every gateway |
-| The spare calls a loopback server of its own, whose one route reads transfers and writes outcomes | Chosen. It cannot reach the ledger. It begins only when every bank is a spare on a running ledger, so no outage is longer for it |
+| The spare calls a loopback server of its own, whose one route reads transfers and writes outcomes | Chosen. It cannot reach the ledger. It begins only when every bank is a spare on a running ledger, and 10 s later, so that it takes nothing from an outage or its backlog. The runs below had no such delay |
 
 Four members and six banks at 12,000/s over HTTPS, on a 32-core virtual machine with no distance, one run each and no wrong answer. The cut dropped
 every packet that the writer's process sent.

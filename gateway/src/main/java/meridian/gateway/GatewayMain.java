@@ -2,6 +2,7 @@ package meridian.gateway;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
@@ -16,6 +17,9 @@ public final class GatewayMain {
 
     /// The optimising compiler takes a method after 15,000 calls at most.
     private static final int REHEARSED_CALLS = 20_000;
+
+    /// After an outage, the host's other processes need its cores for about this long.
+    private static final Duration BACKLOG = Duration.ofSeconds(10);
 
     private GatewayMain() {}
 
@@ -32,7 +36,7 @@ public final class GatewayMain {
 
     private static void rehearse(GatewayProcess process) {
         try {
-            int served = process.rehearseWhenIdle(REHEARSED_CALLS);
+            int served = process.rehearseWhenIdle(BACKLOG, REHEARSED_CALLS);
             if (served > 0) LOG.log(Level.INFO, "rehearsed {0,number,#} calls", served);
         } catch (IOException | InterruptedException | StartupException e) {
             LOG.log(Level.WARNING, "could not rehearse, so a takeover may be slower: " + e);

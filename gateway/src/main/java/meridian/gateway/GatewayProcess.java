@@ -194,14 +194,14 @@ public final class GatewayProcess implements AutoCloseable {
                 backups);
     }
 
-    /// Waits until every bank here is another gateway's spare on a running ledger, so that nobody waits for this
-    /// process,
-    /// and then holds a [Rehearsal]. Returns how many calls that served. Real calls end it, since they do its work.
-    public int rehearseWhenIdle(int calls) throws IOException, InterruptedException {
+    /// Waits until every bank here is a spare on a running ledger, so that nobody waits for this process. After
+    /// `delay` it holds a [Rehearsal], and returns how many calls that served. A takeover ends it.
+    public int rehearseWhenIdle(Duration delay, int calls) throws IOException, InterruptedException {
         while (rehearsal.isPresent() && !isIdle()) {
             if (statuses().anyMatch(status -> status.state() == GatewayState.WRITING)) return 0;
             Thread.sleep(IDLE_POLL);
         }
+        Thread.sleep(delay);
         return rehearsal.isEmpty() ? 0 : rehearsal.get().run(calls, this::isIdle);
     }
 

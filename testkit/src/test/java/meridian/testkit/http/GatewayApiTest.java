@@ -106,7 +106,7 @@ class GatewayApiTest {
                 Duration.ZERO);
         try (var spare = GatewayProcess.start(settings, data, ClientSettings.DEFAULT)) {
             long batches = chainBatches();
-            SmallLedger.await("a whole rehearsal", () -> spare.rehearseWhenIdle(80) == 80);
+            SmallLedger.await("a whole rehearsal", () -> spare.rehearseWhenIdle(Duration.ZERO, 80) == 80);
             assertEquals(GatewayState.SPARE, spare.gateway(bank.bank()).status().state());
             assertEquals(batches, chainBatches());
         }
