@@ -51,7 +51,8 @@ final class Failover {
 
     private long patienceNanos = patience.failed();
     private boolean isCalm = true;
-    private boolean isTakingOver;
+    private boolean isOpening;
+    private long openedNanos;
     private long takeoverNanos;
     private @Nullable Probe unanswered;
     private @Nullable Probe lastStraw;
@@ -124,12 +125,18 @@ final class Failover {
 
     /// This gateway's opening has been applied, or another's in its place.
     void settled(long nowNanos) {
-        if (isTakingOver) cost.saw(nowNanos - takeoverNanos, nowNanos);
-        isTakingOver = false;
+        if (isOpening) cost.saw(nowNanos - openedNanos, nowNanos);
+        isOpening = false;
+    }
+
+    /// The opening of a gateway that starts deposes nobody, but shows as well as any what a takeover would cost.
+    void opened(long nowNanos) {
+        isOpening = true;
+        openedNanos = nowNanos;
     }
 
     void tookOver(long nowNanos) {
-        isTakingOver = true;
+        opened(nowNanos);
         lastStraw = unanswered;
         forget();
         isCalm = false;

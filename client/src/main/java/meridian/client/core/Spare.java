@@ -241,7 +241,8 @@ final class Spare {
         boolean isFirst = opening.equals(Hash.ZERO);
         boolean isStarting = tenure.isOpening();
         if (!(isFirst || failover.hasWriterFailed(loop.nanoTime())) || !tenure.succeed(opening)) return false;
-        if (!isStarting) failover.tookOver(loop.nanoTime());
+        if (isStarting) failover.opened(loop.nanoTime());
+        else failover.tookOver(loop.nanoTime());
         readHead.run();
         return true;
     }

@@ -311,6 +311,29 @@ class FailoverTest {
     }
 
     @Test
+    void aGatewayWhoseOpeningCrawledAtItsStartIsAsPatientWithTheOneThatWon() {
+        writer.kill();
+        var ofSpare = consortium.network().hold(sent -> sent.isFrom(spare) && sent.carries(ClientMessage.Submit.class));
+        var ofWriter =
+                consortium.network().hold(sent -> sent.isFrom(writer) && sent.carries(ClientMessage.Submit.class));
+        var first = spare.submit(transfer(1), null, ofSeconds(5));
+        writer.start();
+        consortium.runFor(ofSeconds(2));
+        ofSpare.end();
+        await(first);
+        consortium.runFor(ofSeconds(1));
+        ofWriter.end();
+        assertEquals(GatewayState.SPARE, writer.core().status().state());
+
+        spare.pause();
+        var second = writer.submit(transfer(1), null, ofSeconds(5));
+        consortium.runFor(ofSeconds(1));
+        spare.resume();
+        assertEquals(Status.APPLIED, await(second).status());
+        assertEquals(GatewayState.SPARE, writer.core().status().state());
+    }
+
+    @Test
     void withoutFaultsEveryTransferOfImpatientCallersIsCalledNewExactlyOnce() {
         var callers = new ImpatientCallers(consortium, consortium.newDice()).start(bank, 100);
         consortium.runFor(ofSeconds(3));
