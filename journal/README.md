@@ -68,6 +68,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cpu](cpu.md): Fewer packets, wake-ups and blocks.
 - [latency](latency.md): Where the milliseconds beyond the network went.
 - [capacity](capacity.md): What limits capacity.
+- [peak](peak.md): What gives way at a peak.
 - [overload](overload.md): Recovering from an overload.
 - [transport](transport.md): Connections between processes.
 - [watcher-cost](watcher-cost.md): What a watcher costs.
