@@ -3,10 +3,8 @@ package meridian.client.store;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +21,8 @@ final class Lookahead implements AutoCloseable {
 
     private final class Lookup implements Runnable {
         private final UUID id;
-        private final AtomicBoolean isTaken = new AtomicBoolean();
-
-        /// Null after a failure, which the thread that finds then meets itself, and reports.
-        private final CompletableFuture<@Nullable Found> result = new CompletableFuture<>();
+        private volatile boolean isWanted = true;
+        private volatile @Nullable Found found;
 
         Lookup(UUID id) {
             this.id = id;
@@ -34,22 +30,23 @@ final class Lookahead implements AutoCloseable {
 
         @Override
         public void run() {
-            if (isTaken.getAndSet(true)) return;
+            if (!isWanted) return;
             inUse.readLock().lock();
             try {
-                if (!closed) result.complete(fetch(id));
+                if (!closed) found = fetch(id);
             } catch (RocksDBException _) {
-                // See the result.
+                // The thread that finds meets the same failure, and reports it.
             } finally {
-                result.complete(null);
                 inUse.readLock().unlock();
             }
         }
 
-        /// Null if no thread has begun it. None will.
+        /// Null if it has not ended. Asking again costs less than waiting for a thread that has lost its core, and
+        /// finds in memory what that thread has read.
         @Nullable
-        Found awaitIfBegun() {
-            return isTaken.getAndSet(true) ? result.join() : null;
+        Found take() {
+            isWanted = false;
+            return found;
         }
     }
 
@@ -99,7 +96,7 @@ final class Lookahead implements AutoCloseable {
     private @Nullable Found take(UUID id) {
         Lookup lookup = newer.remove(id);
         if (lookup == null) lookup = older.remove(id);
-        return lookup == null ? null : lookup.awaitIfBegun();
+        return lookup == null ? null : lookup.take();
     }
 
     private synchronized void dropOlderHalf() {
