@@ -28,6 +28,7 @@ The feed is already proven to be whole, so totals and an index made from it are 
   Four days are 21 GB, and 480 GB for a bank with 30,000 entries a second all day. Totals are under 1 KB a day.
 - **A day's start is searched backwards** from the newest height or a later known day, when that is nearer. So a wiped gateway reads a recent day
   about twice, and not the whole history.
+- It is also flushed at each close of a day and every 10,000 heights. This came after the runs below: a quiet gateway that was stopped had saved nothing.
 - The follower looks once a second, so that pages are large and few. A report wakes it.
 
 ## Measured

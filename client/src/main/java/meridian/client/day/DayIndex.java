@@ -25,11 +25,15 @@ final class DayIndex implements AutoCloseable {
     /// The closed days whose entries are kept.
     static final int KEPT_DAYS = 3;
 
+    /// The most that is read again after a crash. A small bank would take hours to fill a write buffer.
+    static final int UNSAVED_HEIGHTS = 10_000;
+
     private static final byte[] OPEN_DAY = {0};
     private static final FeedEntry.Event[] EVENTS = FeedEntry.Event.values();
 
     private final DayTables tables;
     private @Nullable Totals open;
+    private long savedHeight;
 
     DayIndex(Path folder) throws RocksDBException {
         tables = new DayTables(folder);
@@ -92,7 +96,12 @@ final class DayIndex implements AutoCloseable {
             tables.write(batch);
         }
         open = totals;
-        if (totals.day() != dayBefore) tables.dropBefore(totals.day() - KEPT_DAYS);
+        boolean hasClosed = totals.day() != dayBefore;
+        if (hasClosed) tables.dropBefore(totals.day() - KEPT_DAYS);
+        if (hasClosed || totals.throughHeight() - savedHeight >= UNSAVED_HEIGHTS) {
+            savedHeight = totals.throughHeight();
+            tables.beginFlush();
+        }
     }
 
     /// Takes the totals of a closed day that was read some other way.

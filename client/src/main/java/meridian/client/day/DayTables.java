@@ -146,6 +146,13 @@ final class DayTables implements AutoCloseable {
         }
     }
 
+    /// The same in the background.
+    void beginFlush() throws RocksDBException {
+        try (var hurried = new FlushOptions().setAllowWriteStall(true).setWaitForFlush(false)) {
+            db.flush(hurried, handles);
+        }
+    }
+
     @Override
     public void close() {
         // While the handles are open, so that what is unsaved is flushed as one.

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,24 @@ class DayIndexTest {
             assertEquals(
                     BigInteger.valueOf(3),
                     requireNonNull(index.closed(2)).positions(0).total().net());
+        }
+    }
+
+    @Test
+    void aQuietBanksPlaceIsSavedWithoutAStop(@TempDir Path dir) throws Exception {
+        try (var index = new DayIndex(dir)) {
+            index.begin(1, 1);
+            index.add(page(DayIndex.UNSAVED_HEIGHTS, credit(1, ALICE, 1)));
+            assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
+                while (savedFiles(dir) < 3) Thread.sleep(10);
+            });
+        }
+    }
+
+    /// One from the beginning, and then one each for the totals and the entries.
+    private static long savedFiles(Path dir) throws Exception {
+        try (var files = Files.list(dir)) {
+            return files.filter(file -> file.toString().endsWith(".sst")).count();
         }
     }
 
