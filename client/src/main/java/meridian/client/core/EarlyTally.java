@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Gathers the first early certificate of one height, of either grade. No signature is checked until enough members
 /// agree to make a certificate, so a grade that falls short costs nothing, and a liar costs one check for each
-/// statement
-/// that honest members have signed too.
+/// statement that honest members have signed too.
 final class EarlyTally {
     private static final class Signers {
         final BitSet heard = new BitSet();

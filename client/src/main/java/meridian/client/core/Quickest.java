@@ -7,8 +7,7 @@ import meridian.protocol.committee.Peer;
 import org.jspecify.annotations.Nullable;
 
 /// Which of some nodes answers soonest. A read must wait for the COMMITs of what was certified early, and wins that
-/// time back
-/// by staying in its own site.
+/// time back by staying in its own site.
 final class Quickest {
     /// Nodes that are closer than this count as equal, so the gateways of one site stay spread over them.
     private static final long MARGIN_NANOS = 4_000_000;

@@ -98,8 +98,7 @@ final class Reads {
     }
 
     /// An outcome never changes, so the index answers for it. "Unused" and "pending" need a certified head with no
-    /// batch
-    /// unknown here, and only the writer knows what is on its way.
+    /// batch unknown here, and only the writer knows what is on its way.
     CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos) {
         Lookup known = find(id);
         if (isCertified(known) && known.asOf() >= minHeight) return completedFuture(known);

@@ -110,8 +110,7 @@ final class Writes {
     }
 
     /// Those who wait while the bank seems unable to pay. It may have been reinstated a moment ago, so they are
-    /// answered
-    /// only after a look at the ledger: see [#stillBarred].
+    /// answered only after a look at the ledger: see [#stillBarred].
     List<Submission> barred() {
         return bar() == null ? List.of() : callers.waiting();
     }

@@ -27,8 +27,7 @@ import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /// The early certificates that a gateway has answered from, in the slots of a mapped file. So storing one costs its
-/// loop
-/// no system call and no other thread, and still outlives the process.
+/// loop no system call and no other thread, and still outlives the process.
 ///
 /// A slot has a CRC-32C, a version, a length and the certificate. One that fails its checksum is empty.
 public final class EarlyFile implements EarlyStore, AutoCloseable {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A rejection is a certified cancel. It carries its transaction's [Seal], as a transfer does, so the gateway's index
 /// of ids replays a true resend by itself. Where the id turns out to be taken, the operation that took it is fetched
-/// from the
-/// ledger and shown to [Likeness], since the same transaction may have become another transfer at another time.
+/// from the ledger and shown to [Likeness], since the same transaction may have become another transfer at another
+/// time.
 ///
 /// @param nanoTime the clock that timeouts run by
 /// @param executor runs the work that is too much for the gateway's loop

@@ -73,8 +73,7 @@ public record Misbehaviour(
     }
 
     /// The result that a COMMIT's history holds for the block of an OUTCOME. A leaf would not do, since another block
-    /// may
-    /// honestly have taken that height.
+    /// may honestly have taken that height.
     public record Rewrite(Anchor.Earlier recorded) implements Exhibit {
         @Override
         public @Nullable Offence offence(Statement first, Statement second) {

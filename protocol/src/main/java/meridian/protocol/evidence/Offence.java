@@ -16,8 +16,7 @@ public enum Offence {
     /// Votes for different blocks at one view and height: two of one kind, or any two of version 2 but PROPOSEs.
     TWO_BLOCKS,
     /// Two PROPOSEs, or any two other votes, at different heights of one view, for blocks that are not on one chain.
-    /// Both
-    /// are of version 2, since version 1 let a member change to a notarized branch.
+    /// Both are of version 2, since version 1 let a member change to a notarized branch.
     TWO_BRANCHES,
     /// A FINALIZE, and a NULLIFY of the same or a later view that swears to a lower lock.
     FINALIZE_AND_SKIP,

@@ -100,8 +100,7 @@ public sealed interface ClientMessage extends Message {
     }
 
     /// A member's own OUTCOMEs and COMMITs for blocks with batches of one bank, oldest first. Several share a frame
-    /// where
-    /// that costs no wait.
+    /// where that costs no wait.
     record Executed(List<Push> pushes) implements ClientMessage {
         public static final int MAX_PUSHES = 64;
 

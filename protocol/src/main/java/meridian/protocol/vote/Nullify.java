@@ -23,8 +23,7 @@ public record Nullify(
     }
 
     /// Whether a view may be opened with it: any tip is at most [Tip#MAX_ABOVE_LOCK] blocks above a lock of its own
-    /// view,
-    /// or is of an earlier view. Version 1 says nothing of tips.
+    /// view, or is of an earlier view. Version 1 says nothing of tips.
     public boolean canOpen() {
         if (tip == null) return version > 1;
         Rank rank = tip.rank();

@@ -6,8 +6,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
 /// A member's highest NOTARIZE among those that it signed at most [#MAX_ABOVE_LOCK] blocks above a lock of the same
-/// view.
-/// It only rises, and it outlives the view.
+/// view. It only rises, and it outlives the view.
 public record Tip(Rank rank, Hash block) implements Writable {
     public static final int MAX_ABOVE_LOCK = 32;
 

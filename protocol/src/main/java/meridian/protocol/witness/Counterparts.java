@@ -19,8 +19,7 @@ import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 
 /// Chooses the strays that a gateway is told of. It passes on all but the OUTCOMEs and COMMITs that came true, so it
-/// needs
-/// only what may conflict with those. The rest would cost it checks just when a leader has failed.
+/// needs only what may conflict with those. The rest would cost it checks just when a leader has failed.
 final class Counterparts {
     private static final int MAX_VIEWS = 256;
 

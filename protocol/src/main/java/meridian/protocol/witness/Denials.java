@@ -14,8 +14,7 @@ import meridian.protocol.vote.Statement;
 import org.jspecify.annotations.Nullable;
 
 /// One seat's strays that bear on one [Oath]: for each view, the NULLIFY that denies most, and the highest statement
-/// that
-/// binds the oath.
+/// that binds the oath.
 final class Denials {
     private static final int MAX_VIEWS = 256;
 

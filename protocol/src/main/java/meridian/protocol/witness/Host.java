@@ -43,8 +43,7 @@ public interface Host {
     }
 
     /// Asks for the result at `height` in the host's history as of `laterHeight`. The answer comes on any thread, and
-    /// is
-    /// null if the host lacks the blocks.
+    /// is null if the host lacks the blocks.
     default void trace(long height, long laterHeight, Consumer<Anchor.@Nullable Earlier> answer) {
         answer.accept(null);
     }
@@ -55,8 +54,7 @@ public interface Host {
     }
 
     /// Runs the reader, on any thread, with the host's records and the headers of its stored blocks. Those below
-    /// `height` may be
-    /// missing, which can spare the host a wait for old blocks.
+    /// `height` may be missing, which can spare the host a wait for old blocks.
     default void withRecords(long height, BiConsumer<Records, LongFunction<@Nullable BlockHeader>> reader) {
         reader.accept(Records.NONE, _ -> null);
     }

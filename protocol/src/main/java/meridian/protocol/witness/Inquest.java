@@ -147,8 +147,7 @@ final class Inquest {
     }
 
     /// A gateway's highest certificate conflicts with all that the others on its chain do, so that one goes first, and
-    /// is
-    /// the one that a member passes on.
+    /// is the one that a member passes on.
     private void show(Map<Peer, List<Certificate<?>>> open) {
         var shown = new LinkedHashSet<Certificate<?>>(kept);
         own.stream()

@@ -87,8 +87,7 @@ final class Slot {
     }
 
     /// Whether it is a result that no honest history with this slot's result has room for. An OUTCOME for another block
-    /// may
-    /// just have been undone.
+    /// may just have been undone.
     boolean rewrites(Statement statement) {
         return result != null
                 && statement instanceof Result claim

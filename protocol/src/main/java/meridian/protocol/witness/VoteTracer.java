@@ -11,8 +11,7 @@ import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 
 /// Compares stray votes and OUTCOMEs with their signers' [LastVotes]. That catches a vote whose counterpart the window
-/// has
-/// forgotten, and one that never had a counterpart at its own height.
+/// has forgotten, and one that never had a counterpart at its own height.
 record VoteTracer(
         Loop loop,
         Frontier frontier,

@@ -159,8 +159,7 @@ public final class Witness implements Receiver {
     }
 
     /// The host has checked this early certificate, and its COMMIT certificate is late. The witness shows it to the
-    /// members
-    /// until its result is [#settled].
+    /// members until its result is [#settled].
     public void unsettled(Certificate<Outcome> certificate) {
         inbox.add(() -> inquest.unsettled(certificate));
     }

@@ -112,8 +112,7 @@ public final class Wants {
     }
 
     /// The ledger may be waiting for this node. So the wait has a cap, and follows the round trip as it is now: one
-    /// that
-    /// was measured during a fault must not outlast the fault.
+    /// that was measured during a fault must not outlast the fault.
     private long waitNanos(int attempts, long roundTripNanos) {
         if (attempts == 0) return timing.nanos(Span.JITTER);
         int doublings = Math.min((attempts - 1) / seats, MAX_DOUBLINGS);

@@ -15,8 +15,7 @@ import meridian.replica.signing.SigningGuard;
 import org.jspecify.annotations.Nullable;
 
 /// Gathers NULLIFY votes. Any quorum of them ends the view, but not every quorum can open the next. So each member
-/// signs
-/// one for the view that it has left, and the opener goes on gathering them until its view has begun.
+/// signs one for the view that it has left, and the opener goes on gathering them until its view has begun.
 final class Pacemaker {
     private final SigningDomain domain;
     private final Committee committee;

@@ -16,8 +16,7 @@ import meridian.protocol.roster.Roster;
 /// Execution keeps the count, so it outlives restarts and is the same everywhere. But execution follows ordering, so a
 /// leader reckons every batch that it has yet to execute at the largest size. However far its execution lags, it then
 /// overdraws a share by less than one batch, and only a liar's block has an [#excessBytes]. One thread feeds it, and
-/// any
-/// may ask.
+/// any may ask.
 public final class LogShares {
     private static final System.Logger LOG = System.getLogger(LogShares.class.getName());
 

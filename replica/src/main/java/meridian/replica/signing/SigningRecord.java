@@ -237,8 +237,7 @@ public final class SigningRecord {
     }
 
     /// Lets go of blocks that the block log now holds durably, or whose headers are put in the annals, a segment at a
-    /// time. Says
-    /// whether there may be more.
+    /// time. Says whether there may be more.
     boolean release(long durableHeight) {
         while (!kept.isEmpty()
                 && kept.getFirst().header().height() <= durableHeight

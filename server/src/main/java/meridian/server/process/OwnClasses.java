@@ -12,8 +12,7 @@ import java.util.jar.JarFile;
 /// The classes in Meridian's own jars.
 ///
 /// The optimising compiler leaves out any branch that names a class which is not initialized, and throws the method
-/// away
-/// when that branch is taken. A process's first swap would so lose the code that sends and sorts every message.
+/// away when that branch is taken. A process's first swap would so lose the code that sends and sorts every message.
 public final class OwnClasses {
     /// The launcher sets it where CPU is plentiful, together with the flags that keep other rare branches.
     private static final boolean ARE_WANTED_EARLY = Boolean.getBoolean("meridian.initializeClasses");

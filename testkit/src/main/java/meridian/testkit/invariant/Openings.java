@@ -23,8 +23,7 @@ import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
 
 /// Works out where each view of one epoch must start, from signatures that have really been sent. It shares no rule
-/// with
-/// the replica.
+/// with the replica.
 final class Openings {
     private record Said(int seat, Nullify nullify) {}
 

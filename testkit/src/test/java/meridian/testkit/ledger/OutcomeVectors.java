@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The vectors with OUTCOMEs. Each false proof is a true one with a statement that an honest key may sign in place of
-/// one
-/// of its own, so only the rules tell them apart.
+/// one of its own, so only the rules tell them apart.
 final class OutcomeVectors {
     private static final HexFormat HEX = HexFormat.of();
 

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Entries that a bank names and that lapse on ledger time. Each takes the lowest free record of a tree: a byte 1,
 /// then its encoding. An entry's reference takes one more: a byte 2, the number of the entry's record, then the
-/// reference.
-/// The indexes are derived from the records, so a node that loaded them decides as any other.
+/// reference. The indexes are derived from the records, so a node that loaded them decides as any other.
 public final class ExpiringTable<E extends ExpiringTable.Entry> {
     /// Has an encoding of a fixed size.
     public interface Entry extends Writable {

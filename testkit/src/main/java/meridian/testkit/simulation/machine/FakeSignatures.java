@@ -11,8 +11,8 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 
 /// Stands in for Ed25519 at a thousandth of the cost. A signature is the public key and a checksum of the message, so
-/// any accidental change spoils it. Anyone could forge one: adversaries sign
-/// only with the keys that a scenario hands them.
+/// any accidental change spoils it. Anyone could forge one: adversaries sign only with the keys that a scenario hands
+/// them.
 public final class FakeSignatures implements SignatureScheme {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

@@ -35,8 +35,7 @@ import meridian.testkit.simulation.search.Counts.Measure;
 
 /// A plot of nothing but view changes under load, with blocks that only some members have voted for, liars who name
 /// false tips and open views falsely, and power that fails as a proposal leaves. Faults at random times almost never
-/// meet
-/// those few milliseconds.
+/// meet those few milliseconds.
 final class OpeningsRun {
     private static final int ROUNDS = 8;
 

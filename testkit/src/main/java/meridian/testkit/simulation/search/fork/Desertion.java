@@ -29,8 +29,7 @@ import meridian.testkit.simulation.network.Interference;
 import org.jspecify.annotations.Nullable;
 
 /// A voted certificate is dropped although two of its honest signers are in the next opening. Two liars name a higher
-/// tip
-/// on a rival branch, and the leader, who signed both branches, stays out of the opening.
+/// tip on a rival branch, and the leader, who signed both branches, stays out of the opening.
 ///
 /// That opening shows both PROPOSEs, so an honest opener orders the leader's conviction at once, and no OUTCOME is
 /// signed above an act that is not final. For a second certificate that is early, a liar must open the view.

@@ -21,10 +21,8 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
 
 /// A plot in which three or four of seven members give two banks conflicting certificates, at least one of them early.
-/// The
-/// liars then vanish, and everyone else loses power before any evidence has passed. What is left on the disks must
-/// convict
-/// three, on every honest node.
+/// The liars then vanish, and everyone else loses power before any evidence has passed. What is left on the disks must
+/// convict three, on every honest node.
 public final class ForkRun {
     private static final Duration PROVED_WITHIN = Duration.ofSeconds(30);
 

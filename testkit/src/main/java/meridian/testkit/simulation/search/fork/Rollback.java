@@ -67,8 +67,7 @@ record Rollback(Scene scene, Reach first, Reach second, boolean endsEpoch) {
     }
 
     /// Ends the epoch with a block that gets no finalization in its own view. A later view's first block makes it
-    /// final,
-    /// so the epoch's last finalization is for a void block, and only that block has the last opening.
+    /// final, so the epoch's last finalization is for a void block, and only that block has the last opening.
     private final class Ending {
         private long swapView = Long.MAX_VALUE;
 

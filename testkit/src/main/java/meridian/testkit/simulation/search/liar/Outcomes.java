@@ -15,8 +15,7 @@ import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.Bytes;
 
 /// One liar's OUTCOMEs, beyond those of its replica. It seconds an honest member's at once and in either grade,
-/// whatever
-/// its own lock and tip are, so that as few honest signatures as possible make an early certificate. The
+/// whatever its own lock and tip are, so that as few honest signatures as possible make an early certificate. The
 /// results that it sends along are false.
 final class Outcomes {
     private enum Grades {
