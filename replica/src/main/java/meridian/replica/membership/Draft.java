@@ -27,7 +27,7 @@ final class Draft {
 
     private final List<Enactment> enactments;
 
-    Draft(SigningDomain domain, Roster roster, Records records, Moment now, long view, int proposer) {
+    Draft(SigningDomain domain, Roster roster, MembershipRecords records, Moment now, long view, int proposer) {
         this.proposer = proposer;
         this.domain = domain;
         this.now = now;
@@ -82,9 +82,9 @@ final class Draft {
 
     MembershipState enact(Enactment.Deed deed) {
         var latest = Stream.concat(enactments.stream(), Stream.of(new Enactment(now, deed)))
-                .skip(Math.max(0, enactments.size() + 1 - Records.MAX_ENACTMENTS))
+                .skip(Math.max(0, enactments.size() + 1 - MembershipRecords.MAX_ENACTMENTS))
                 .toList();
-        var records = new Records(answerable, allowances, executed, rules, latest);
+        var records = new MembershipRecords(answerable, allowances, executed, rules, latest);
         return new MembershipState(domain, roster, hasVersion2() ? records.bounded(roster.committee()) : records);
     }
 }

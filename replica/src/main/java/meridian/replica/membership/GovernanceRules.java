@@ -44,7 +44,7 @@ final class GovernanceRules {
         draft.executed = draft.executed.with(id, proposal.expiresMillis(), draft.now.timeMillis());
         if (draft.hasVersion2()) {
             // A full allowance and a day's refill make two days' ration. The room above that is the consortium's.
-            int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : Records.MAX_EXECUTED;
+            int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : MembershipRecords.MAX_EXECUTED;
             require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
         }
         draft.roster = changed(draft, proposal.change());

@@ -24,11 +24,11 @@ import meridian.protocol.wire.Writer;
 public final class MembershipState implements Writable {
     private final SigningDomain domain;
     private final Roster roster;
-    private final Records records;
+    private final MembershipRecords records;
     private final Hash recordsHash;
     private final Hash hash;
 
-    MembershipState(SigningDomain domain, Roster roster, Records records) {
+    MembershipState(SigningDomain domain, Roster roster, MembershipRecords records) {
         this.domain = domain;
         this.roster = roster;
         this.records = records;
@@ -37,7 +37,7 @@ public final class MembershipState implements Writable {
     }
 
     public static MembershipState of(Genesis genesis, SignatureScheme scheme) {
-        return new MembershipState(genesis.domain(scheme), genesis.roster(), Records.founding(genesis));
+        return new MembershipState(genesis.domain(scheme), genesis.roster(), MembershipRecords.founding(genesis));
     }
 
     /// The state after a block's acts, which is this very instance if none took effect. An act that is refused
@@ -116,7 +116,7 @@ public final class MembershipState implements Writable {
     }
 
     public static MembershipState read(Reader in, SigningDomain domain) {
-        return new MembershipState(domain, Roster.read(in), Records.read(in));
+        return new MembershipState(domain, Roster.read(in), MembershipRecords.read(in));
     }
 
     @Override

@@ -127,7 +127,7 @@ class BoundsTest {
     @Test
     void theOldestKeysAndActsAreForgottenButNoKeyInOffice() {
         var keys = new ArrayList<>(ledger.roster().committee().members());
-        for (int i = 0; i < 2 * Records.MAX_ANSWERABLE; i++) {
+        for (int i = 0; i < 2 * MembershipRecords.MAX_ANSWERABLE; i++) {
             keys.add(new Member(
                     "node-2",
                     1,
@@ -135,31 +135,31 @@ class BoundsTest {
                     PublicKey.of(new Writer().u32(i).raw(new byte[28]).toBytes())));
         }
         var large = new Enactment(ledger.now, new Enactment.Restarted(Collections.nCopies(61, "n".repeat(32))));
-        Records old = ledger.records();
-        ledger.remembering(new Records(
+        MembershipRecords old = ledger.records();
+        ledger.remembering(new MembershipRecords(
                 keys,
                 old.allowances(),
                 old.executed(),
                 old.rules(),
-                Collections.nCopies(Records.MAX_ENACTMENTS, large)));
+                Collections.nCopies(MembershipRecords.MAX_ENACTMENTS, large)));
 
         ledger.rekey("node-1");
 
-        Records kept = ledger.records();
-        assertEquals(Records.MAX_ANSWERABLE, kept.answerable().size());
+        MembershipRecords kept = ledger.records();
+        assertEquals(MembershipRecords.MAX_ANSWERABLE, kept.answerable().size());
         assertTrue(kept.answerable().containsAll(ledger.roster().committee().members()));
         assertTrue(kept.answerable().contains(keys.getLast()));
         assertTrue(kept.enactments().getLast().deed() instanceof Enactment.Rekeyed);
-        assertTrue(new Writer().list(kept.enactments()).size() <= Records.MAX_ENACTMENT_BYTES + Integer.BYTES);
+        assertTrue(new Writer().list(kept.enactments()).size() <= MembershipRecords.MAX_ENACTMENT_BYTES + Integer.BYTES);
     }
 
     @Test
     void banksCannotFillTheListOfProposalsAgainstTheConsortium() {
         var unexpired = new TreeMap<String, Long>();
         for (int i = 0; i < 16_384; i++) unexpired.put("proposal " + i, Long.MAX_VALUE);
-        Records old = ledger.records();
+        MembershipRecords old = ledger.records();
         ledger.remembering(
-                new Records(old.answerable(), old.allowances(), new Deadlines(unexpired), old.rules(), List.of()));
+                new MembershipRecords(old.answerable(), old.allowances(), new Deadlines(unexpired), old.rules(), List.of()));
 
         assertFalse(ledger.execute(1, move(2)));
         ledger.enact(ledger.approved(new Change.SuspendBank("B01", true), 10));

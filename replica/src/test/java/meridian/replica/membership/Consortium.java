@@ -78,19 +78,19 @@ public final class Consortium {
 
     /// Puts the ledger under version 1 of the rules, as one that the first release founded.
     Consortium underVersion1() {
-        return remembering(new Records(
+        return remembering(new MembershipRecords(
                 roster().committee().members(), Deadlines.NONE, Deadlines.NONE, new RulesVersion(1, 1, 0), List.of()));
     }
 
-    Consortium remembering(Records records) {
+    Consortium remembering(MembershipRecords records) {
         state = new MembershipState(domain, roster(), records);
         return this;
     }
 
-    Records records() {
+    MembershipRecords records() {
         return Reader.decode(state.encoded(), in -> {
             Roster.read(in);
-            return Records.read(in);
+            return MembershipRecords.read(in);
         });
     }
 

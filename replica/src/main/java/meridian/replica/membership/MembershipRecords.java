@@ -16,7 +16,7 @@ import meridian.protocol.wire.Writer;
 /// @param allowances the rate limits, in ticks
 /// @param executed the proposals that have taken effect, until they expire
 /// @param enactments the latest acts, oldest first
-record Records(
+record MembershipRecords(
         List<Member> answerable,
         Deadlines allowances,
         Deadlines executed,
@@ -30,8 +30,8 @@ record Records(
     static final int MAX_ANSWERABLE = 4096;
     static final int MAX_EXECUTED = 20_480;
 
-    static Records founding(Genesis genesis) {
-        return new Records(
+    static MembershipRecords founding(Genesis genesis) {
+        return new MembershipRecords(
                 genesis.roster().committee().members(),
                 Deadlines.NONE,
                 Deadlines.NONE,
@@ -41,7 +41,7 @@ record Records(
 
     /// Without the oldest acts, and the keys that left office longest ago. Liars need months to push a key out, and a
     /// proof takes seconds.
-    Records bounded(Committee inOffice) {
+    MembershipRecords bounded(Committee inOffice) {
         int excess = answerable.size() - MAX_ANSWERABLE;
         var keys = new ArrayList<Member>();
         for (Member member : answerable) {
@@ -53,7 +53,7 @@ record Records(
             bytes += enactments.get(first - 1).encoded().length;
             if (bytes > MAX_ENACTMENT_BYTES) break;
         }
-        return new Records(
+        return new MembershipRecords(
                 List.copyOf(keys),
                 allowances,
                 executed,
@@ -61,8 +61,8 @@ record Records(
                 List.copyOf(enactments.subList(first, enactments.size())));
     }
 
-    static Records read(Reader in) {
-        return new Records(
+    static MembershipRecords read(Reader in) {
+        return new MembershipRecords(
                 in.list(Integer.MAX_VALUE, Member::read),
                 Deadlines.read(in),
                 Deadlines.read(in),
