@@ -72,10 +72,6 @@ final class Contents {
         return true;
     }
 
-    synchronized void remove(Hash block) {
-        entries.remove(block);
-    }
-
     synchronized void clear() {
         entries.clear();
     }

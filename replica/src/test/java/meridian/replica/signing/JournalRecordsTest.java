@@ -42,6 +42,21 @@ class JournalRecordsTest extends GuardRig {
     }
 
     @Test
+    void aStartRecoversEveryBlockThatTheBlockLogLacksAndNoneThatWasReleased() {
+        Block third = child(second);
+        List.of(first, second).forEach(this::notarize);
+        log(first);
+        notarize(third);
+        for (int life = 0; life < 2; life++) {
+            guard = restart();
+            assertEquals(List.of(second, third), journaled);
+            assertEquals(List.of(second.header(), third.header()), journal.contents().headers());
+            journal.afterSync(journal.durable(), () -> {});
+            platform.runTasks();
+        }
+    }
+
+    @Test
     void anEpochsLastFinalizationAndItsVoidBlockStayForGood() {
         List.of(first, second).forEach(this::notarize);
         guard.decide(second, finalization(second), List.of(), () -> {});
