@@ -34,8 +34,13 @@ class PeerHealthTest {
     @Test
     void liarsMoveNeitherTheRoundTripNorTheTimeWhileTheQuorumDoesWithoutThem() {
         assertEquals(20 * MILLI, health.quorumRoundTripNanos(5, NOW));
-        assertTrue(health.timeReachedBy(5, 0, NOW) >= 0);
-        assertTrue(health.timeReachedBy(7, 0, NOW) < -59_000);
+        assertEquals(0, health.timeReachedBy(5, 0, NOW));
+        assertEquals(-60_000, health.timeReachedBy(7, 0, NOW));
+    }
+
+    @Test
+    void aJumpOfItsOwnClockDoesNotTakeTheOthersAlong() {
+        assertEquals(10, health.timeReachedBy(5, 86_400_000, NOW + 10 * MILLI));
     }
 
     @Test
