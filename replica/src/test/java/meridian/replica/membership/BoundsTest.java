@@ -150,7 +150,8 @@ class BoundsTest {
         assertTrue(kept.answerable().containsAll(ledger.roster().committee().members()));
         assertTrue(kept.answerable().contains(keys.getLast()));
         assertTrue(kept.enactments().getLast().deed() instanceof Enactment.Rekeyed);
-        assertTrue(new Writer().list(kept.enactments()).size() <= MembershipRecords.MAX_ENACTMENT_BYTES + Integer.BYTES);
+        assertTrue(
+                new Writer().list(kept.enactments()).size() <= MembershipRecords.MAX_ENACTMENT_BYTES + Integer.BYTES);
     }
 
     @Test
@@ -158,8 +159,8 @@ class BoundsTest {
         var unexpired = new TreeMap<String, Long>();
         for (int i = 0; i < 16_384; i++) unexpired.put("proposal " + i, Long.MAX_VALUE);
         MembershipRecords old = ledger.records();
-        ledger.remembering(
-                new MembershipRecords(old.answerable(), old.allowances(), new Deadlines(unexpired), old.rules(), List.of()));
+        ledger.remembering(new MembershipRecords(
+                old.answerable(), old.allowances(), new Deadlines(unexpired), old.rules(), List.of()));
 
         assertFalse(ledger.execute(1, move(2)));
         ledger.enact(ledger.approved(new Change.SuspendBank("B01", true), 10));

@@ -50,7 +50,8 @@ class JournalRecordsTest extends GuardRig {
         for (int life = 0; life < 2; life++) {
             guard = restart();
             assertEquals(List.of(second, third), journaled);
-            assertEquals(List.of(second.header(), third.header()), journal.contents().headers());
+            assertEquals(
+                    List.of(second.header(), third.header()), journal.contents().headers());
             journal.afterSync(journal.durable(), () -> {});
             platform.runTasks();
         }

@@ -10,7 +10,7 @@ import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 
 /// False versions of true things. Each depends only on the truth, so accomplices tell the same lie.
-final class Lies {
+public final class Lies {
     private Lies() {}
 
     static Hash other(Hash hash) {
@@ -22,7 +22,7 @@ final class Lies {
     }
 
     /// The outcomes stay as they were, so a gateway finds nothing wrong with it.
-    static Commit withAnotherState(Commit commit) {
+    public static Commit withAnotherState(Commit commit) {
         return new Commit(
                 commit.epoch(),
                 commit.height(),

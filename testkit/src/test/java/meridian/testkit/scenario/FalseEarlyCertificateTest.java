@@ -15,7 +15,6 @@ import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ClientMessage.Executed;
@@ -28,6 +27,7 @@ import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.vote.Signed;
 import meridian.replica.restart.Backing;
 import meridian.replica.restart.Report;
+import meridian.testkit.adversary.Lies;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimAccount;
@@ -160,16 +160,7 @@ class FalseEarlyCertificateTest {
     }
 
     private static Outcome withAnotherState(Outcome outcome) {
-        Commit real = outcome.commit();
-        var rival = new Commit(
-                real.epoch(),
-                real.height(),
-                real.timeMillis(),
-                real.block(),
-                real.resultsRoot(),
-                Hash.ZERO,
-                real.historyRoot(),
-                null);
+        Commit rival = Lies.withAnotherState(outcome.commit());
         return new Outcome(outcome.grade(), outcome.view(), outcome.lineage(), rival);
     }
 }

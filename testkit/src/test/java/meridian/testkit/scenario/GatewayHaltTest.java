@@ -10,11 +10,11 @@ import meridian.client.Answer;
 import meridian.client.GatewayState;
 import meridian.client.Reasons;
 import meridian.client.Status;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.testkit.adversary.Lies;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
@@ -75,16 +75,7 @@ class GatewayHaltTest {
     }
 
     private Certificate<Commit> rivalOf(Certificate<Commit> genuine) {
-        Commit real = genuine.statement();
-        var rival = new Commit(
-                real.epoch(),
-                real.height(),
-                real.timeMillis(),
-                real.block(),
-                real.resultsRoot(),
-                Hash.ZERO,
-                real.historyRoot(),
-                null);
+        Commit rival = Lies.withAnotherState(genuine.statement());
         var signatures = genuine.signatures().stream().map(signed -> {
             var key = FakeSignatures.signerOf(
                     consortium.committee().member(signed.seat()).votingKey());
