@@ -81,6 +81,73 @@ Each drill ran twice on e80445d7, on a virtual machine of 32 cores that ran noth
 | `relays` | 16 | 1.11 times calm, which was 16 to 20 ms |
 | `relays` | 822 | 1.11 times calm, which was 19 to 104 ms |
 
+## A third checker, after early certificates
+
+### What the fault run did not cover
+
+| Promise | Gap | Now |
+|---|---|---|
+| An early certificate is final across a blackout, and with a cheat | A blackout met a block with no finalization only by luck, and never beside a cheat or a lost disk | The episode `stranded` |
+| No read is below an early answer | Reads fell into the few milliseconds before the COMMITs by chance, and a pacs.002 of an order raised no floor | One early answer in four is read back at once, and every status raises the floor |
+| One answer is new, though two gateways answer early | Every second copy waited for COMMITs | Some take the first certificate |
+| Anything else under a rejected id is a named duplicate | Only paid ids were checked. Two wordings paid under one UETR would have passed too | An id has one content and one status |
+| Each answer names its certificate | Only writes were checked | Lookups too |
+| A lookup holds at its `as_of` | `pending` passed at any height, in the simulator too | It must be below the outcome's height |
+| Sealed blocks serve as the log did | A run writes less than one segment | Only by hand: run 3 below |
+| Gateways that share connections | None: each process has four or six banks | |
+
+A kill keeps the page cache, so none of this is a power loss. No run reads a payee's receipt, restores a gateway from a
+bucket or holds a ceremony. The counts of seeds and mutants, and all speeds, are outside it.
+
+### Were the changed checks as strict?
+
+| Change | Finding |
+|---|---|
+| e80445d7, `AM05` for whatever else comes under a paid id | Stricter: whatever failed before still fails |
+| fabee53e, no excuse for `DS02` | Stricter, but it checked nothing of the sealed rejections that it came with |
+| b586892d, certificates are named and hedges wait for COMMITs | As strict. A hedge had always waited for COMMITs, there being nothing earlier |
+| ff57fe1c, a receipt's certificate counts as a COMMIT's | As strict: the offline verifier checks each receipt. A write's answer with an object there would pass as named |
+
+### The runs
+
+Each had seven members, three standbys, two watchers, two gateways for each of ten banks, and 2,000 transfers a second: 17 JVMs
+on twelve cores. The machine's other 20 cores were oversubscribed, and its disk was shared. Each seed was chosen beforehand and run once.
+
+| Run | Main at, seed | Episodes | Transfers and cancels | Worst bank's wait after each blackout | Broken |
+|---|---|---|---|---|---|
+| 1 | ec57e7e8, 11 | The old twelve | 581,307 | **14.5 s**; 8.6 s after the broken swap | `SERVICE_RESUMES`. Three lookups break the stricter `READS_TRUE` |
+| 2 | 7c1648c3, 12 | `blackout`, `stranded`, `disks`, `gateway`, twice each | 144,070 | **14.7, 13.6, 14.6, 14.7 s** | `SERVICE_RESUMES` |
+| 3 | 7c1648c3, 13 | The same without `blackout` | 182,733 | **17.7 s, over 21.4 s** | `SERVICE_RESUMES` |
+
+Runs 2 and 3 had the new checks and the fix for lookups. Their nodes were archives with `tail_bytes` 0 and a snapshot every
+100,000 operations, and half had a folder as their store. `submit` first paid 1.3 and 2.8 million transfers, and only the latter filled
+a segment. All ten archives of run 3 had it sealed at the end, four of them after being wiped. No gateway was wiped in that run.
+
+Three of the four `stranded` episodes caught early answers above the last COMMIT certificate, for 512 answered transfers: 247
+voted and 265 locked. All kept their place. In the fourth the ledger was crawling, and there were none.
+
+**`pending` above the outcome.** Three of 834 such lookups in run 1 had an `as_of` at or above the height where the id had applied. A
+gateway gave its newest certified height for whatever was still in its outbox, though that block's results might be on their way, or
+another gateway might have paid the id. No caller could have lost money by it. `pending` now needs the proven head that a 404 needs, which costs it a round trip.
+
+**The 10 s.** In run 1, members replayed 1,480 blocks for 6 to 8 s. In run 2 they took 2 to 4 s, with more snapshots, and the worst bank
+waited as long: blocks crawled, and each bank's two gateways deposed each other for up to 8 s. In run 3 the run's own processes took
+98% of the twelve cores after the blackout, and all of them in calm. There was no hot spot: 25% went to the nodes' peer connections, 17% to
+the compilers and 10% to the gateways' cold HTTP threads. So this size is more than twelve cores carry. It was not made smaller.
+
+One cause was the gateways' own. One whose opening at its start had just taken 4 s deposed the winner half a second later, since only
+takeovers counted towards their cost. Now every opening does. That covers four of the five moves after run 2's last blackout, by its logs; its gain
+has not been timed by itself. **Not explained:** in run 3 one bank had no certificate for 9 s while its gateway was writing and others were
+served, just after two changes of epoch.
+
+### As a bank would
+
+Release 1.0.0 was killed under load from 16 callers, and upgraded by the changelog's steps up to the start. All 22,080 answered transfers
+replayed in their places, 320 that had no answer applied once, and `audit` found the chain sound. Of the next 200 transfers that took the first
+certificate, 195 were voted and 5 locked, and all 100 with `await=commit` had that. A balance, a receipt, the payee's feed, a lookup or a confirmation
+followed each at once, and agreed. Old receipts verify in the new build, and new ones in the old. Resent, reordered and corrected
+pacs.008 files, with twins and two paying banks, got the manual's statuses, also where 1.0.0 had paid them. The switch to version 2 of the rules was not made.
+
 ## A starved tester
 
 An earlier run reported a wait of 10.3 s before any fault. The ledger certified that bank's transfers in 51 blocks during the gap. But the callers' 5 s timers fired up to 6 s late, eleven nodes all seemed silent at once, and no call got the `pending` that a gateway sends after 3 s. So the answers were most likely stuck in the tester. A later run at a load average of 190 showed the same signs with punctual timers, which points at the one thread that served all the tester's sockets. Each bank now has its own HTTP client, and the report names the callers' longest stall. That excuses nothing.
