@@ -254,8 +254,80 @@ Two causes remain, and neither was traced.
 With early certificates, 150 more overload seeds from 1100000 all passed. Without the cures of the stuck overload, seed 37 fails, and 23 other
 seeds with 30 banks do not.
 
+## The last two causes
+
+Counters in the gateways and a poll of one starved member's status, on real processes, traced both. The counters cost CPU
+themselves, so these runs certify less than the drill does without them.
+
+**A gateway stopped shedding just when it had to.** Thirty gateways in one starved JVM took themselves for frozen hundreds to
+thousands of times in a run, and each time held their writes for a look. Four things then fed each other.
+
+| Fault | Cure |
+|---|---|
+| The look was a read, and a member gives a read up when its certificate takes over 0.5 s. Answered looks fell from 60 a second to under 10, and the held writes became `pending` | A batch that was signed after waking and is certified proves more than that read, and overloaded members do deliver it |
+| Nothing was signed during the hold, though only a refusal needs a look | What there is room for is signed at once |
+| The limit on the backlog lapsed after 2 s without a refusal, and a frozen or holding gateway refuses nothing. A window and a queue for each of 30 banks then hold about six million transfers | Frozen time is no calm |
+| Up to 1.1 million held writes were released in one task, which the gateways on that thread took for the next freeze | Short turns |
+
+The principle: **what sheds load must not depend on anything that the overload takes away.** Each cure has a test that fails without
+them (`WokenGatewayTest`, `BacklogLimitTest`). On real processes they were timed only together, two runs each:
+
+| Cores | Build | Certified/s | `pending` for want of a look | Open at the end | Served after |
+|---|---|---|---|---|---|
+| 7 | Before | 46,643; 90,788 | 3.1 and 3.0 million | 26 and 16 million | Not in 30 s |
+| 7 | After | 95,736; 139,838 | 0.36 and 0.25 million | 12 million; none | Not in 30 s; 18 s |
+| 8 | After | 127,317; 156,244 | 0.37 and 0.12 million | None | 22 s; 28 s, by a late stall of the whole ledger |
+| 10 | After | 199,825; 230,671 | 0.17 and 0.01 million | None | 4 s |
+
+**Not cured: a gateway that lacks the CPU even to refuse.** A refusal needs a look at the index. On seven or eight cores calls waited
+10 to 37 s in the inbox, and ended `pending` by their timeout or by its bound. Only the caller can shed that load.
+
+**A member let go of certified blocks before it had hold of its own ordering.** The age of its newest certificate was under 0.1 s
+while it stood aside, and 0.3 to 0.7 s at its attempts to return. It also drew its blocks from the other starved member, which was
+simply next in the list.
+
+| Tried | Result |
+|---|---|
+| Follow blocks until its own ordering has decided one | Not built. A member that decides one block can still fall behind at the next |
+| Follow for 4 s after returning | Wrong by itself. The blocks kept it level, so it did not stand aside again. In both runs on ten cores the starved members were over 2 s behind at 28 s. We suspect its turns and its deferred work, and did not trace it |
+| Follow until 4 s have passed without strain, and judge it meanwhile by what it decides itself | Kept. Not timed apart from the next |
+| Draw last on a member whose heartbeat asks for no turn | Kept |
+
+Ten runs of `b1f6031f`, without counters, in rounds of three side by side. **Five passed, as before.** No answer was wrong, and no
+transfer was left open.
+
+| Round | Certified/s | Served after, s | All current after, s | Passed |
+|---|---|---|---|---|
+| 1, with 201 s of waiting for the host's CPUs | 164,281; 172,069; 165,036 | 30; 17; 30 | 28.9; 21.5; 24.9 | None |
+| 2 | 222,988; 216,627; 218,851 | 4; 8; 4 | 6.0; 15.9; 17.1 | The first and third |
+| 3 | 267,941; 279,812; 274,117 | 4; 10; 3 | 9.6; 9.4; 11.0 | The first and third |
+| 4, alone | 284,368 | 1 | 4.0 | Yes |
+
+Outside round 1 no member was seen behind after 17.1 s, where two runs of seven had been late before. But the light load was served
+later, after 1 to 10 s against 1 to 2 s. Much else had landed between the two builds, and we did not time them in turn on ten cores, so
+the cures above may be the cause. What is left:
+
+- **The whole ledger stands still for 0.4 to 0.7 s** some 9 to 25 s after the overload. Healthy members showed it in five runs, and in
+  round 3 it coincides with the 10 s. A change of view in a starved member's turn, and snapshots or sealing, are the suspects. Not traced.
+- **Round 1** was the slowest in both sets of ten. Gateways that lack the CPU to refuse are the suspect, but these runs had no counters.
+
+Of 40 overload seeds from 1300000 on this build, none failed.
+
 ## A bound on the log
 
-Only throughput bounded what one bank could add. Members now take `bank_bytes_per_day` from each, charged by final blocks. As a rule of
-execution it would not help, since a refused batch is stored too. To bind a lying leader as well, the excess would have to count as waste,
-from a counter in the replicated state: with a member's own counter, one that had restarted would be deposed for it. That was not built.
+Only throughput bounded what one bank could add. At first each member counted `bank_bytes_per_day` for itself and applied it at its
+door. A liar could relay or propose past that, a restart reset it, and a liar could spend an honest bank's share by replaying its old
+batches, since those were charged too. The count is now in each bank's replicated state, for applied batches only.
+
+| Who keeps the bound | Verdict |
+|---|---|
+| Execution refuses the batch | No use: a refused batch is stored too |
+| Voters refuse the block | Rejected on paper. They vote before they have executed the parent, and at different heights, so a bank at its limit could split them over an honest block |
+| Leaders hold back, and the excess counts as padding | Chosen. It is judged on final blocks, so all agree, and it needs no new doubt |
+
+A fixed slack between the leader's rule and the offence would frame a leader whose execution lags by more. So the leader reckons each
+batch that it has not executed at the largest size, which is exact at any lag. Voters stop claiming a bank's batches 16,384 of those
+before the end, so a leader that rightly holds back is not blamed for withholding.
+
+The price: a liar can still add what padding allows, 256 KiB and up to 32 MiB in flight, each time that it is deposed. It could do
+that with junk already. A bank in the last 8.6 GB of its share is protected from a censor only by turns.
