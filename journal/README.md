@@ -51,6 +51,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [exactly-once](exactly-once.md): Paying once: an index at the gateway, fenced by openings.
 - [true-answers](true-answers.md): What a refusal, a height and `replayed` can promise.
 - [gateway-failover](gateway-failover.md): Gateways that fail over by themselves.
+- [gateway-backups](gateway-backups.md): A gateway with a year of ids: backups, rebuilds and lookups.
 - [gateway-threads](gateway-threads.md): One thread for a gateway's payments, and others for its reads.
 - [largest-bank](largest-bank.md): One gateway for the largest bank.
 - [http-and-start-up](http-and-start-up.md): A thin HTTP server on Netty.
