@@ -33,7 +33,7 @@ What is left to fail is a bank that waits 10 s while voters time every batch.
 | Also careful, repeating itself, with one victim, and with dense traffic in half of the runs | 1,119 | At seeds 395 and 1064 |
 
 **The odds were tuned by someone who knew the decoy.** No step of it is scripted, but with even odds it came to one seed in
-tens of thousands, by arithmetic. To see why, I forced its main choices in a scratch copy, and it still lasted in only 1 run of 60:
+tens of thousands, by arithmetic. To see why, we forced its main choices in a scratch copy, and it still lasted in only 1 run of 60:
 
 - The liar convicted itself, as it did in 37 to 46% of all runs. Three liars in four now withhold a second signature at one height.
 - A header that comes a moment before it is wanted is dropped, and asking for it takes longer than the next block. Liars now send up

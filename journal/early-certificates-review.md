@@ -1,11 +1,11 @@
 # Two reviews of early certificates
 
-The rules were reviewed before they were built, and [the code](#the-code) afterwards, by someone else again.
+The rules were reviewed before they were built, and [the code](#the-code) afterwards. Each review was independent of what it read.
 
 ## The rules
 
 The [24 rules](early-certificates.md) were read against the model, the first design and its review, and the code as it stood before
-any of them was built. The reviewer had written none of these. **Every finding below is argued on paper**, and none was run
+any of them was built. **Every finding below is argued on paper**, and none was run
 or searched.
 
 **No fork with two liars was found in the rules as written,** with crashes, turns or a change of epoch. The holes are where the rules meet
@@ -78,7 +78,7 @@ needs 4 and 14, and it does not give what it was added for (10).
 
 ## The code
 
-The reviewer had written none of it. These were read against the rules: the guard and its warrants, the voter, openings, speculation and undo, the feed of results, the gateway's
+These were read against the rules: the guard and its warrants, the voter, openings, speculation and undo, the feed of results, the gateway's
 certificates and floor, the offences, the restart's plan, shared connections, and sealing. The witness was read only as far as its inquest.
 
 **No fork with two liars, no early answer that is undone, no framing and no read that goes back was found.** That is an argument from reading, with about 350 seeds beside it, and no proof.
@@ -134,7 +134,7 @@ old states on members. The [manual](../docs/protocol.md#reads-and-early-certific
 | `HostileInputTest`, results under another position | **Weaker.** It moved the first statement's results, and most have none now. Restored, and it now requires that some were moved |
 | `Ceremony.hold` with `Owed` | **A gap.** A certificate with a liar's signature was not counted, so a plan that dropped one only ended the run. Closed |
 | `FailoverTest`, waiting for COMMITs | As strict, but the default wait was no longer tested. Added, with the same limit |
-| The plot `forks`, without a split opening and then a locked certificate | Added, and it convicts three. An honest opener orders the splitter's conviction at once, and no OUTCOME follows an act, so a liar must open that view. My first version missed that, passed four seeds by luck, and made no fork in two seeds of three |
+| The plot `forks`, without a split opening and then a locked certificate | Added, and it convicts three. An honest opener orders the splitter's conviction at once, and no OUTCOME follows an act, so a liar must open that view. The first version missed that, passed four seeds by luck, and made no fork in two seeds of three |
 | `HandoverTest`, waiting for COMMITs | As strict for those callers. For early callers no test bounds what a swap adds |
 | `BehindTest` | Slightly weaker: taking batches may follow being current, within the same 5 s. The member now stands aside by design until it is level |
 | The fault run's status reports, `VerdictTest`, `Openings`, `SlowLeaderTest` | Stricter |

@@ -128,7 +128,7 @@ A voted certificate needs a lock in its view, so the first blocks of every view 
 The review of the first design made ten corrections. Eight are in the rules above, some in a stronger form; rules 11, 12 and 24 come from it. The one about the upgrade was met by version 2
 of the votes, and the last by today's doubts. If a release ships between B and C, C must begin with a new epoch, since earlier tips have no stored PROPOSEs.
 
-These are new. I found them by reading the code against the design. The model then gave a counter-example for each one with a switch.
+These are new. We found them by reading the code against the design. The model then gave a counter-example for each one with a switch.
 
 | | Counter-example | Rule |
 |---|---|---|
