@@ -1,10 +1,10 @@
 /*
  * The voting rules of one epoch, and what a fork proves.
  *
-  * Liars have no state: each has signed every statement, so a quorum needs only QUORUM - LIARS
+ * Liars have no state: each has signed every statement, so a quorum needs only QUORUM - LIARS
  * honest signatures. Every leader may lie, so a block with any parent appears whenever an honest
- * member is willing to vote for it, and it does not matter whose turn it is. A member may act on any certificate that exists, or never
- * act, which covers every delay, loss, partition and timeout.
+ * member is willing to vote for it, and it does not matter whose turn it is. A member may act on
+ * any certificate that exists, or never act, which covers every delay, loss, partition and timeout.
  *
  * Steps inside a view interleave freely, but views run one after the other. That loses no
  * behaviour: a member's views never go back, and a step reads only certificates of its own or
