@@ -146,7 +146,9 @@ Release 1.0.0 was killed under load from 16 callers, and upgraded by the changel
 replayed in their places, 320 that had no answer applied once, and `audit` found the chain sound. Of the next 200 transfers that took the first
 certificate, 195 were voted and 5 locked, and all 100 with `await=commit` had that. A balance, a receipt, the payee's feed, a lookup or a confirmation
 followed each at once, and agreed. Old receipts verify in the new build, and new ones in the old. Resent, reordered and corrected
-pacs.008 files, with twins and two paying banks, got the manual's statuses, also where 1.0.0 had paid them. The switch to version 2 of the rules was not made.
+pacs.008 files, with twins and two paying banks, got the manual's statuses, also where 1.0.0 had paid them.
+A second such upgrade, to 18dff786, went on through the switch to version 2 of the rules with one bank's treasury key. Its 16,520 answers were kept, and
+early answers continued after the switch.
 
 ## A starved tester
 
