@@ -31,7 +31,7 @@ What remains: a liar that sends its successor blocks late makes it ask to be pas
 
 It had been put back because one scenario then waited 1.59 s where 1.5 is allowed. Over 16 seeds of that scenario, the longest wait has a mean of 1,182 ms with the pause and 1,188 without.
 It is over 1.5 s in three and in two of them. So the pause did nothing, and `LivenessTest.tidyingUpAfterAStormOfViews...` holds for its own seed but not for all. Why a wait can reach 2.1 s
-there, with syncs of up to 100 ms, is not traced.
+there, with syncs of up to 100 ms, was traced later to the simulator (`bugs-found-by-simulation.md`).
 
 The silence's own timer now has a test: every voter doubts within 32 ms of a frozen leader's last word.
 

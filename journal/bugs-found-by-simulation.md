@@ -128,6 +128,26 @@ the bare quorum needed that member.
 
 Scenario: `LivenessTest.tidyingUpAfterAStormOfViewsHoldsUpNoVoteForLong`.
 
+### The simulator kept heartbeats behind a sync
+
+That scenario later waited up to 2.3 s on some seeds, and any change moved it across its limit of 1.5 s. We suspected the annals' new syncs
+and the loss of the pause between views. The log showed instead 4 to 9 view changes in 8 s with no faulty member, and on the scenario's seed
+all were for silence.
+
+The fault was in the simulator's model. A task that syncs runs at once, and what it sends is stamped with the end of the sync. `SimNetwork`
+gave such a vote its place in the lane when the sync began, so the heartbeats that another loop sent meanwhile arrived behind it. A sync of
+up to 100 ms thus silenced an honest leader. A real node hands a vote to its connection only after the sync. Now a message takes its place
+when it leaves (`SimNetworkTest`). The node's code and the scenario are unchanged.
+
+| Seeds 1 to 16 and 30 | Longest wait: least and most | Over 1.5 s | View changes in a run |
+|---|---|---|---|
+| Before | 769 and 2,261 ms | 4 | 4 to 9 |
+| A message joins its lane when it leaves | 384 and 565 ms | 0 | 0 |
+| The same with no tidying, to see its cost | 232 and 393 ms | 0 | 0 |
+
+The scenario still fails if all segments are dropped in one task. With a chain of tasks for each block, it waits 1.2 s on its own seed and
+passes, and 1.3 and 1.8 s on two others. Earlier simulated figures with slow syncs may include such false view changes.
+
 ### One slow clock in a bare quorum stalled every view
 
 Seeds 198 (`05b293a`) and 88. Voters refuse a block more than a second ahead of their clock, and leaders stamped their

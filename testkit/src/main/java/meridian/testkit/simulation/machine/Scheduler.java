@@ -34,6 +34,12 @@ public final class Scheduler {
         return blockedNanos > 0;
     }
 
+    /// Runs the action at once, or, if the running event has waited, when the others have caught up with it.
+    public void whenUnblocked(Runnable action) {
+        if (isBlocked()) at(nowNanos(), action);
+        else action.run();
+    }
+
     public void at(long atNanos, Runnable action) {
         events.add(new Event(Math.max(atNanos, nowNanos()), scheduled++, action));
     }

@@ -219,9 +219,7 @@ public final class SimNetwork {
         boolean takesTime = receiver.machine().processor().isLimited();
         int bytes = takesTime ? sizeOf(message) : 0;
         Runnable read = () -> read(link, message, bytes, departureNanos);
-        scheduler.at(
-                arrivalNanos(link, lane),
-                takesTime ? () -> receiver.loop("network-" + lane).post(read) : () -> receiver.run(read));
+        carry(link, lane, takesTime ? () -> receiver.loop("network-" + lane).post(read) : () -> receiver.run(read));
     }
 
     /// A message keeps its place in the link's queue until a thread of the receiver has read it.
@@ -250,15 +248,22 @@ public final class SimNetwork {
         return last != null && last.decoded == message ? last.bytes : Messages.encode(message).length;
     }
 
-    private long arrivalNanos(Link link, int lane) {
+    /// A lane keeps the order in which messages leave. One that a task sends after a sync takes its place only when
+    /// that sync is over, or it would hold up what the sender's other loops send meanwhile.
+    private void carry(Link link, int lane, Runnable arrive) {
         boolean local =
                 link.from.process.machine().site() == link.to.process.machine().site();
         long arrival = scheduler.nowNanos()
                 + (local ? WITHIN_SITE_NANOS : weather.betweenSites().toNanos())
                 + dice.nextLong(weather.jitter().toNanos() + 1);
-        if (dice.chance(weather.reordering())) return arrival + dice.scale(WITHIN_SITE_NANOS, LONGEST_OVERTAKING_NANOS);
-        link.lastArrivalNanos[lane] = Math.max(arrival, link.lastArrivalNanos[lane]);
-        return link.lastArrivalNanos[lane];
+        if (dice.chance(weather.reordering())) {
+            scheduler.at(arrival + dice.scale(WITHIN_SITE_NANOS, LONGEST_OVERTAKING_NANOS), arrive);
+            return;
+        }
+        scheduler.whenUnblocked(() -> {
+            link.lastArrivalNanos[lane] = Math.max(arrival, link.lastArrivalNanos[lane]);
+            scheduler.at(link.lastArrivalNanos[lane], arrive);
+        });
     }
 
     private Interference impose(Rule rule, Runnable atEnd) {
