@@ -97,6 +97,9 @@ once it learns of its seat, or after 5 s. This knows nothing of hosts or of othe
 seated; here any peer's handover releases it. The price is that a standby is ready some seconds after the ledger, and that a handover which
 no member has stored yet is followed by the newcomer's loading and not overlapped with it.
 
+At first it also waited when no peer answered, which broke `DiskTest`'s promise that a node reaches its own blocks within a second with no help. It now
+loads after 0.8 s of silence. The figures below are from before that, and some of their gain is lost wherever all members take longer than that to listen.
+
 `testkit/drills/blackout`, on a 32-core virtual machine that ran nothing else, with all of the above:
 
 | Build | Members have their state, median s | Last bank, s | CPU-seconds by then: member | Gateway | Standby |

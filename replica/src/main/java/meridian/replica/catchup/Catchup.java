@@ -262,7 +262,8 @@ public final class Catchup implements Part {
             sources.shunned().forLie(from, e);
             return;
         }
-        if (!follower.status().isFollowing() && isRecent(fetcher.target().timeMillis())) follower.ledgerRuns();
+        if (!follower.status().isFollowing())
+            follower.heardOfLedger(isRecent(fetcher.target().timeMillis()));
         sources.offered(from, offer.height());
         countConfirmations();
         fetcher.onOffer(from, offer.height());

@@ -5,14 +5,17 @@ import meridian.protocol.committee.Committee;
 
 /// When a starting node loads its state. A standby has no use for it while the ledger stands still, and after an outage
 /// the member that shares its host wants the CPU and the disk. So it loads once the ledger runs, or once it learns
-/// that it has a seat. On the storage loop.
+/// that it has a seat. It waits only on a peer's word that the ledger stands still. On the storage loop.
 final class FirstLoad {
     /// A ledger that stays down must still be readable.
     private static final Duration LATEST = Duration.ofSeconds(5);
 
+    private static final Duration UNANSWERED = Duration.ofMillis(800);
+
     private final Follower follower;
     private final Runnable load;
     private boolean mayWait;
+    private boolean standsStill;
     private boolean hasBegun;
 
     FirstLoad(Follower follower, Runnable load) {
@@ -28,8 +31,19 @@ final class FirstLoad {
     /// The block log is open.
     void opened() {
         boolean isNew = follower.blocks().holdings().newest() == null;
-        if (!mayWait || isNew || follower.audits() || hasSeat()) begin();
-        else follower.blocks().loop().after(LATEST, this::begin);
+        if (!mayWait || isNew || follower.audits() || hasSeat()) {
+            begin();
+            return;
+        }
+        follower.blocks().loop().after(LATEST, this::begin);
+        follower.blocks().loop().after(UNANSWERED, () -> {
+            if (!standsStill) begin();
+        });
+    }
+
+    void heard(boolean ledgerRuns) {
+        if (ledgerRuns) begin();
+        else standsStill = true;
     }
 
     void learntHandover() {

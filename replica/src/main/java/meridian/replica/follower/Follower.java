@@ -92,14 +92,14 @@ public final class Follower implements Part {
         listeners.add(listener);
     }
 
-    /// Lets a standby put off loading its state until [#ledgerRuns]: see [FirstLoad]. Call before [#start].
+    /// Lets a standby put off loading its state until the ledger runs: see [FirstLoad]. Call before [#start].
     public void loadOnDemand() {
         firstLoad.allowWaiting();
     }
 
-    /// A peer has shown a recent certificate.
-    public void ledgerRuns() {
-        blocks.loop().post(firstLoad::begin);
+    /// A peer has answered, with a recent certificate or with none.
+    public void heardOfLedger(boolean runs) {
+        blocks.loop().post(() -> firstLoad.heard(runs));
     }
 
     @Override
