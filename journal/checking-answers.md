@@ -111,13 +111,14 @@ bucket or holds a ceremony. The counts of seeds and mutants, and all speeds, are
 ### The runs
 
 Each had seven members, three standbys, two watchers, two gateways for each of ten banks, and 2,000 transfers a second: 17 JVMs
-on twelve cores. The machine's other 20 cores were oversubscribed, and its disk was shared. Each seed was chosen beforehand and run once.
+on twelve cores. The machine's other 20 cores were busy or oversubscribed, and its disk was shared. Each seed was chosen beforehand and run once.
 
 | Run | Main at, seed | Episodes | Transfers and cancels | Worst bank's wait after each blackout | Broken |
 |---|---|---|---|---|---|
 | 1 | ec57e7e8, 11 | The old twelve | 581,307 | **14.5 s**; 8.6 s after the broken swap | `SERVICE_RESUMES`. Three lookups break the stricter `READS_TRUE` |
 | 2 | 7c1648c3, 12 | `blackout`, `stranded`, `disks`, `gateway`, twice each | 144,070 | **14.7, 13.6, 14.6, 14.7 s** | `SERVICE_RESUMES` |
 | 3 | 7c1648c3, 13 | The same without `blackout` | 182,733 | **17.7 s, over 21.4 s** | `SERVICE_RESUMES` |
+| 4 | 98008695, 21 | All thirteen | 620,631 | **12.4, 14.4 s**; 6.3 and 9.0 s after the broken swaps | `SERVICE_RESUMES` |
 
 Runs 2 and 3 had the new checks and the fix for lookups. Their nodes were archives with `tail_bytes` 0 and a snapshot every
 100,000 operations, and half had a folder as their store. `submit` first paid 1.3 and 2.8 million transfers, and only the latter filled
@@ -139,6 +140,11 @@ One cause was the gateways' own. One whose opening at its start had just taken 4
 takeovers counted towards their cost. Now every opening does. That covers four of the five moves after run 2's last blackout, by its logs; its gain
 has not been timed by itself. **Not explained:** in run 3 one bank had no certificate for 9 s while its gateway was writing and others were
 served, just after two changes of epoch.
+
+Run 4 came after the last fixes, with default settings. Its own processes again had 96% of the cores after the blackout. Members had no snapshot, and
+a quorum had replayed 1,235 blocks 6.6 s after it listened. The first bank was served 2.5 s later and the last after 3.3 s more, with three banks moved between
+gateways meanwhile. So **the miss stands.** The last run that passed had 16 cores, fewer calls and a blackout after 9 s, so these runs show neither a
+regression nor its absence. To try next: this seed on more cores; a greater weight for a block in the spacing of snapshots; and why a spare opens beside a primary that is starting.
 
 ### As a bank would
 
