@@ -215,7 +215,7 @@ The wait is the mean from a batch's sending to the caller's certificate. Frames 
 Each step takes off one trip and a little more. Sharing frames costs the caller nothing, and makes the COMMIT certificate 4 ms later.
 On `main`, 1455d753 is step B with the openings of C, and its child ea0f2f02 adds only the voted OUTCOME.
 
-On separate machines at 60,000/s, in one run, the voted OUTCOME left 1.1 ms after the NOTARIZE, which took 2.6 ms. Execution begins in the task that
+On [separate machines](leader-failure-on-machines.md#the-runs-with-early-certificates) B took the calm median from 60 ms to 48, and C to 39. In one run there, the voted OUTCOME left 1.1 ms after the NOTARIZE, which took 2.6 ms. Execution begins in the task that
 takes the vote, and one hand-off follows it, so what is left there is execution itself. Four runs on one overloaded machine answered every transfer rightly,
 and their times say nothing.
 

@@ -1,7 +1,7 @@
 # A leader's failure on separate machines
 
 The aim was a longest wait, swap included, of 0.65 of release 1.0.0's, at 60,000/s on the whole deployment. The simulator reaches
-about 0.6 ([turns](turns.md), [change of epoch](change-of-epoch.md)). **Real machines do not yet.**
+about 0.6 ([turns](turns.md), [change of epoch](change-of-epoch.md)). Real machines did not, until [early certificates](#the-runs-with-early-certificates) and compiled code that outlasts a swap.
 
 All runs are single, with no wrong answer, on 24 shared virtual machines in four sites. Each cell is the median, the worst bank's p99
 and the longest wait in ms. Rows between rules ran in turn on the same machines.
@@ -126,3 +126,38 @@ that chooses every block (`7c1648c3`), with no figure of its own.
 - A locked certificate is the first that a view or an epoch can have, and an epoch's votes wait for the handover. Each costs a trip or
   three, and needs the model changed first.
 - One gateways' JVM stalled for 60 ms a third of a second after the swap. That is about when its banks fetch the new roster, but the cause is unknown.
+
+## The runs with early certificates
+
+All at 60,000/s on the whole deployment unless noted, with no wrong answer. Cells are as above. Rows between rules ran in turn.
+
+| Build | Case | Result | Note |
+|---|---|---|---|
+| `1455d753`, step B alone | calm, 30 s | 48, 59, 79 | |
+| `ea0f2f02`, and step C | calm, 30 s | 39, 51, 68 | So C is worth 9 ms of median and of p99. The release's calm median on these machines was 60 |
+| | | | |
+| `405a80a0` | killed | 41, 65, 173 | The failure cost 154, the swap 173 |
+| `80fac96` | killed | 64, 83, 195 | |
+| `45a408e6`, with no traps | killed | 39, 57, 128 | Both cost 128 |
+| | | | |
+| `6a9ba3f9`, with the changes above | killed | 42, 67, 129 | The failure 129, the swap 116 |
+| `80fac96` | killed | 65, 93, 227 | |
+| `6a9ba3f9` | killed | 41, 57, 115 | 115 and 109 |
+| `80fac96` | killed | 66, 91, 233 | |
+| `6a9ba3f9` | killed | 48, 78, 135 | 135 and 113. Up to 1.7 cores stolen from a member |
+| `80fac96` | killed | No result | It did not finish in its time slot |
+| `80fac96` | killed | 65, 120, 228 | Three cores stolen from a member and from a gateway machine |
+| `6a9ba3f9` | killed | No result | Its check did not finish in the slot, with 3.4 cores stolen from the checking machine |
+
+By the middle run of three, that is 0.65 of the release's median, 0.72 of its p99 and 0.57 of its longest wait. The goals of 38, 45 and 110 ms are missed.
+The swap is no longer the worst moment. What is left of the p99 is the calm tail, 51 to 58 ms, which follows the slowest of the six signers.
+
+The manual's other rows are single pairs. The slow, censoring and equivocating leaders and the stalls ran on `45a408e6`, the capacity on `56d24996`, and the
+rest on `6a9ba3f9`. A first run of ours at uneven distances was also cut off in its check; the release's beside it gave 75, 120, 267. A leader that
+loses power was not run, since the turn moves faster than that fault can be aimed.
+
+**Capacity came back with [the peak](peak.md).** At 1,300,000/s, `45a408e6` gave 108, 212, 258 with two members standing aside, and collapsed to a p99 of 8.5 s when two
+more were profiled; the release gave 90, 175, 206. Then `56d24996` gave 81, 137, 166 and the release 77, 136, 154.
+
+**A member's CPU hardly fell on these machines,** though it did on [one machine](cpu.md). Of 1.9 cores in a profile, votes and ordering took 0.50, reading batches 0.40,
+execution 0.34, the optimising compiler 0.21, the signing record 0.14 and results 0.13. Sealing adds 0.2 while it runs.
