@@ -131,6 +131,9 @@ voted and 265 locked. All kept their place. In the fourth the ledger was crawlin
 gateway gave its newest certified height for whatever was still in its outbox, though that block's results might be on their way, or
 another gateway might have paid the id. No caller could have lost money by it. `pending` now needs the proven head that a 404 needs, which costs it a round trip.
 
+That fix was suspected when seeds 3530172, 3530312 and 3550346 of the plot `faults` waited 30 s for a read on b7848052. It was the simulated
+network: a reply from a history loop that was blocked for 36 to 52 s held its lane meanwhile, and with it a needed member's answers to polls. 6e987326 had mended that.
+
 **The 10 s.** In run 1, members replayed 1,480 blocks for 6 to 8 s. In run 2 they took 2 to 4 s, with more snapshots, and the worst bank
 waited as long: blocks crawled, and each bank's two gateways deposed each other for up to 8 s. In run 3 the run's own processes took
 98% of the twelve cores after the blackout, and all of them in calm. There was no hot spot: 25% went to the nodes' peer connections, 17% to
