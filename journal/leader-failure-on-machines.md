@@ -149,7 +149,7 @@ All at 60,000/s on the whole deployment unless noted, with no wrong answer. Cell
 | `80fac96` | killed | 65, 120, 228 | Three cores stolen from a member and from a gateway machine |
 | `6a9ba3f9` | killed | No result | Its check did not finish in the slot, with 3.4 cores stolen from the checking machine |
 
-By the middle run of three, that is 0.65 of the release's median, 0.72 of its p99 and 0.57 of its longest wait. The goals of 38, 45 and 110 ms are missed.
+By the middle run of three, that is 0.65 of the release's median, 0.72 of its p99 and 0.56 of its longest wait. The goals of 38, 45 and 110 ms are missed.
 The swap is no longer the worst moment. What is left of the p99 is the calm tail, 51 to 58 ms, which follows the slowest of the six signers.
 
 The manual's other rows are single pairs. The slow, censoring and equivocating leaders and the stalls ran on `45a408e6`, the capacity on `56d24996`, and the
