@@ -161,3 +161,6 @@ more were profiled; the release gave 90, 175, 206. Then `56d24996` gave 81, 137,
 
 **A member's CPU hardly fell on these machines,** though it did on [one machine](cpu.md). Of 1.9 cores in a profile, votes and ordering took 0.50, reading batches 0.40,
 execution 0.34, the optimising compiler 0.21, the signing record 0.14 and results 0.13. Sealing adds 0.2 while it runs.
+
+Neither a flooding bank nor all seven standbys catching up at once ended a view, in one run each on `6a9ba3f9`. The second run's check was cut off, so
+it has only the members' logs to show for it.

@@ -322,24 +322,7 @@ paths:
             schema:
               type: array
               maxItems: 20000
-              items:
-                type: object
-                required: [id, content]
-                additionalProperties: false
-                properties:
-                  id: { type: string, format: uuid }
-                  content: { type: string, pattern: "^[0-9a-f]{64}$", description: The hash of the transaction's content. }
-                  from: { type: string }
-                  to: { type: string }
-                  amount: { type: string }
-                  deadline_ms: { type: integer, format: int64 }
-                  obstacle:
-                    type: string
-                    description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed.
-                  first_twin:
-                    type: string
-                    format: uuid
-                    description: If its message has others with no UETR and the same identifiers, the id of the first. Send that one earlier in the same request, with the obstacle paid_by_another_bank if it is not this bank's.
+              items: { $ref: "#/components/schemas/Pacs008Transaction" }
       responses:
         "200":
           description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`.
@@ -693,17 +676,36 @@ components:
         height: { type: integer, format: int64 }
         indexed_batches: { type: integer, format: int64 }
         chain_batches: { type: integer, format: int64 }
-        backup:
-          type: object
-          description: Its newest whole automatic backup.
-          additionalProperties: true
-          properties:
-            stale: { type: boolean, description: Whether it is over 30 minutes old. }
-            age_s: { type: integer, format: int64, description: "Since it was taken, or since the start if there is none." }
-            height: { type: integer, format: int64 }
-            pending_bytes: { type: integer, format: int64, description: What the backup under way has yet to store. }
-            problem: { type: [string, "null"], description: Why the last attempt failed. }
+        backup: { $ref: "#/components/schemas/Backup" }
         unreachable: { type: object, additionalProperties: { type: string }, description: The reason for each node. }
+    Backup:
+      type: object
+      description: Its newest whole automatic backup.
+      additionalProperties: true
+      properties:
+        stale: { type: boolean, description: Whether it is over 30 minutes old. }
+        age_s: { type: integer, format: int64, description: "Since it was taken, or since the start if there is none." }
+        height: { type: integer, format: int64 }
+        pending_bytes: { type: integer, format: int64, description: What the backup under way has yet to store. }
+        problem: { type: [string, "null"], description: Why the last attempt failed. }
+    Pacs008Transaction:
+      type: object
+      required: [id, content]
+      additionalProperties: false
+      properties:
+        id: { type: string, format: uuid }
+        content: { type: string, pattern: "^[0-9a-f]{64}$", description: The hash of the transaction's content. }
+        from: { type: string }
+        to: { type: string }
+        amount: { type: string }
+        deadline_ms: { type: integer, format: int64 }
+        obstacle:
+          type: string
+          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed.
+        first_twin:
+          type: string
+          format: uuid
+          description: If its message has others with no UETR and the same identifiers, the id of the first. Send that one earlier in the same request, with the obstacle paid_by_another_bank if it is not this bank's.
     Error:
       type: object
       additionalProperties: true
