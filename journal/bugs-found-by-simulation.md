@@ -246,6 +246,28 @@ that came before it knew the epoch, as in seed 2024. On the build where they fai
 node. Seed 7069 is of the kind of 3099 ([turns-under-attack.md](turns-under-attack.md)): its trace on b78dd269 shows members handing the
 turn to each other for 10 s in a view that finalized nothing. `UnfinishedTurnsTest` holds the cure.
 
+## Found by the last searches
+
+A search of 9,985 seeds on 6a9ba3f9 failed five. Three more of the same kinds came from b7848052. None is a fork or a lost transfer.
+The cures below were written while the code was frozen, and were not on main when this was written. With its cure, each seed passes on its own build.
+
+| Plot and seeds | Build | Cause | Proposed cure |
+|---|---|---|---|
+| `faults` 2550796 | 6a9ba3f9 | No service from a bare quorum of a committee of four. A leader voted for a block whose time three clocks allowed. Then one of those members was lost, and another's clock jumped back by 8 hours. The third member of the bare quorum was already slow. That one tip was the base of every opening, and two of the three found it to be in the future | A member remembers the latest time that 2f clocks allowed when a block with it arrived, and accepts an inherited block up to that time |
+| `faults` 3520467 | b7848052 | The same stall, with two of the three clocks set back by 38 minutes and by 2 hours | The same |
+| `liars` 2540580, 2560231 | 6a9ba3f9 | One member alone held a header that did not join the block below it. That block became final in the next view, so its PROPOSE was no stray. The holder got that PROPOSE from other members, but compared only strays and the proposer's own messages | Compare each PROPOSE that a member sends with the header above it |
+| `liars` 3530587 | b7848052 | Not traced. It fails in the same words | It passes with that cure |
+| `liars` 3500423 | b7848052 | The liar lost its seat within 0.2 s. The witness forgot its headers at once, and the stray took a second | Keep the headers of a member that has left for as long as strays are kept |
+| `liars` 2500214, 2540646 | 6a9ba3f9 | The check is wrong. A leader sent 30 blocks or more, each with 0.6 MiB of repeated batches, and members voted for them within a millisecond, before execution could judge one. The view then ended. [security.md](../docs/security.md) allows 32 MiB in flight, and the check allowed 16 | Allow one view's repeated batches, up to 32 MiB, and keep the old bound otherwise. Somebody else must check that change |
+
+The stall is the one that [opening-a-view.md](opening-a-view.md) leaves open, and slow clocks can cause it as well as fast ones. It needs f+1 wrong
+clocks in a bare quorum. The cure narrows it and does not close it: a member that restarts forgets the time, and a leader that hears
+no quorum goes on making tips by the clocks that it does hear. We decided against remembering the highest reading of each clock. One jump ahead would
+then vouch for a liar's time for good, and ledger time never comes back.
+
+The cures for proofs leave a gap too, by our reading: a header stays unproved if its holder never gets the signed proposal below it, or gets
+that from another member before the header.
+
 ## Found by fuzzing
 
 | Input | Was | Now |
