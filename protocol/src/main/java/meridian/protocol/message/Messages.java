@@ -9,7 +9,7 @@ import meridian.protocol.wire.Writer;
 /// A message on the wire: its family, its tag within the family, and its fields.
 public final class Messages {
     /// Peers compare this when they connect.
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private Messages() {}
 

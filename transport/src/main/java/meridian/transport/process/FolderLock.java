@@ -17,9 +17,9 @@ public final class FolderLock implements AutoCloseable {
     public static final String FILE_NAME = "lock";
 
     /// The empty file that marks a folder which this release has written to.
-    public static final String FORMAT = "format-2";
+    public static final String FORMAT = "format-3";
 
-    private static final String FIRST_FORMAT = "format-1";
+    private static final Set<String> KNOWN_FORMATS = Set.of("format-1", "format-2", FORMAT);
 
     /// Closing any channel to a file drops the process's lock on it, so a second attempt from this JVM must be
     /// refused before it opens one.
@@ -75,7 +75,7 @@ public final class FolderLock implements AutoCloseable {
     private static void requireKnownFormat(Path folder) throws IOException {
         try (var markers = Files.newDirectoryStream(folder, "format-*")) {
             for (Path marker : markers) {
-                if (marker.endsWith(FIRST_FORMAT) || marker.endsWith(FORMAT)) continue;
+                if (KNOWN_FORMATS.contains(marker.getFileName().toString())) continue;
                 throw new StartupException(
                         "newer_data",
                         folder + " has " + marker.getFileName() + ", and this release reads up to " + FORMAT);
