@@ -1,5 +1,8 @@
 package meridian.transport.process;
 
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.CopyOption;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,17 +19,36 @@ import java.util.stream.Stream;
 public final class DurableFiles {
     private DurableFiles() {}
 
-    /// Writes a file that must not exist.
+    /// Writes a file that must not exist. A crash or a full disk leaves all of it or none, so it can be tried again.
     public static void write(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
-        Files.write(Files.createFile(file, attributes), content, WRITE);
-        keep(file);
+        if (Files.exists(file, NOFOLLOW_LINKS)) throw new FileAlreadyExistsException(file.toString());
+        publish(file, content, attributes);
     }
 
     /// In one step: a reader or a crash sees the old content or the new.
-    public static void replace(Path file, byte[] content) throws IOException {
-        Path partial = file.resolveSibling(file.getFileName() + ".new");
-        sync(Files.write(partial, content));
-        move(partial, file);
+    public static void replace(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
+        publish(file, content, attributes, ATOMIC_MOVE);
+    }
+
+    /// The name under which a file or folder is prepared. What a crash leaves there is of no use.
+    public static Path draftOf(Path path) {
+        Path named = path.toAbsolutePath();
+        return named.resolveSibling(named.getFileName() + ".new");
+    }
+
+    private static void publish(Path file, byte[] content, FileAttribute<?>[] attributes, CopyOption... renaming)
+            throws IOException {
+        Path draft = draftOf(file);
+        // An earlier draft may have other permissions.
+        Files.deleteIfExists(draft);
+        try {
+            sync(Files.write(Files.createFile(draft, attributes), content, WRITE));
+            Files.move(draft, file, renaming);
+        } catch (IOException e) {
+            var _ = draft.toFile().delete();
+            throw e;
+        }
+        sync(folderOf(file));
     }
 
     /// Renames what is already durable, in one step.

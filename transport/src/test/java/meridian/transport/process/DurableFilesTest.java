@@ -1,5 +1,7 @@
 package meridian.transport.process;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -22,8 +24,19 @@ class DurableFilesTest {
     Path root;
 
     @Test
-    void aNewKeyIsSyncedAndThenItsFolder() throws IOException {
-        assertEquals(List.of("key.next", ""), syncsOf(() -> KeyFile.create(root.resolve("key.next"))));
+    void aNewKeyIsSyncedBeforeItTakesItsNameAndThenItsFolder() throws IOException {
+        assertEquals(List.of("key.next.new", ""), syncsOf(() -> KeyFile.create(root.resolve("key.next"))));
+    }
+
+    @Test
+    void aDraftThatACrashLeftStopsNoSecondTryAndLendsItNoPermissions() throws IOException {
+        Path key = root.resolve("key");
+        Path draft = Files.writeString(DurableFiles.draftOf(key), "half of a longer secret");
+        SecretFiles.create(key, "first");
+
+        assertThrows(StartupException.class, () -> SecretFiles.create(key, "second"));
+        assertEquals("first", SecretFiles.read(key));
+        assertFalse(Files.exists(draft));
     }
 
     @Test
