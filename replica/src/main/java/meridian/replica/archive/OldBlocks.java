@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.replica.archive.FrameTable.Extract;
@@ -50,10 +51,9 @@ public final class OldBlocks implements BlockReader {
         byte[] record = log.read(height);
         if (record != null) return record;
         Place place = placeOf(height);
-        byte[] packed = place == null ? null : fetch(place);
-        if (place == null || packed == null) return null;
-        return recordAt(
-                height, place.frame, remember(unpacked, CACHED_FRAMES, place.frame, PackedBlocks.unpack(packed)));
+        List<byte[]> records = place == null ? List.of() : recordsIn(place);
+        if (place == null || records.isEmpty()) return null;
+        return recordAt(height, place.frame, remember(unpacked, CACHED_FRAMES, place.frame, records));
     }
 
     @Override
@@ -105,10 +105,7 @@ public final class OldBlocks implements BlockReader {
         if (place == null || table == null) return List.of();
         List<Frame> frames = table.from(first).stream().limit(frameCount).toList();
         var parts = new ArrayList<List<byte[]>>(Collections.nCopies(frames.size(), List.of()));
-        parallel.run(frames.size(), i -> {
-            byte[] packed = fetch(new Place(place.entry, frames.get(i)));
-            if (packed != null) parts.set(i, PackedBlocks.unpack(packed));
-        });
+        parallel.run(frames.size(), i -> parts.set(i, recordsIn(new Place(place.entry, frames.get(i)))));
         return parts.stream()
                 .takeWhile(part -> !part.isEmpty())
                 .flatMap(List::stream)
@@ -146,6 +143,18 @@ public final class OldBlocks implements BlockReader {
         FrameTable table = tables.get(entry.segment());
         if (table == null) table = attempt(entry, bytes -> bytes.table(entry.segment()));
         return table == null ? null : remember(tables, CACHED_TABLES, entry.segment(), table);
+    }
+
+    /// Empty unless the frame can be had, and has the heights that its table says. A hash shows only what was sealed.
+    private List<byte[]> recordsIn(Place place) {
+        byte[] packed = fetch(place);
+        if (packed == null) return List.of();
+        List<byte[]> records = PackedBlocks.unpack(packed);
+        long first = place.frame.heights().first();
+        if (IntStream.range(0, records.size()).allMatch(i -> StoredBlock.heightIn(records.get(i)) == first + i))
+            return records;
+        catalogue.markDamaged(place.entry);
+        return List.of();
     }
 
     private byte @Nullable [] fetch(Place place) {

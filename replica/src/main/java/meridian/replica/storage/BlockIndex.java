@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import meridian.protocol.wire.Reader;
 import meridian.replica.storage.Extent.Shelf;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +22,24 @@ final class BlockIndex {
     private final NavigableMap<Long, Long> lastByFirstOfRange = new TreeMap<>();
     private long savedCount;
 
-    /// Loads the saved extents for which `isPresent` holds. A later entry overrides any that it overlaps.
-    BlockIndex(RecordLog saved, Predicate<Extent> isPresent) {
+    BlockIndex(RecordLog saved) {
         this.saved = saved;
+    }
+
+    /// What the file lists, which the log may no longer have. A later entry overrides any that it overlaps.
+    Collection<Extent> readSaved() {
+        var listed = new TreeMap<Long, Extent>();
         saved.replayIntact(saved.start(), saved.end(), (_, record) -> {
             savedCount++;
+            if (Extent.isOutdated(record)) return;
             Extent extent = Reader.decode(record, Extent::read);
-            Extent earlier = find(extent.firstHeight());
-            if (earlier != null) remove(earlier);
-            List.copyOf(byFirstHeight
-                            .subMap(extent.firstHeight(), extent.lastHeight() + 1)
-                            .values())
-                    .forEach(this::remove);
-            if (isPresent.test(extent)) put(extent);
+            Map.Entry<Long, Extent> earlier = listed.floorEntry(extent.firstHeight());
+            if (earlier != null && earlier.getValue().lastHeight() >= extent.firstHeight())
+                listed.remove(earlier.getKey());
+            listed.subMap(extent.firstHeight(), extent.lastHeight() + 1).clear();
+            if (extent.count() > 0) listed.put(extent.firstHeight(), extent);
         });
+        return listed.values();
     }
 
     @Nullable
@@ -93,7 +96,10 @@ final class BlockIndex {
     ///
     /// @param unsynced those that may not be saved yet
     void compact(Collection<Extent> unsynced) {
-        if (savedCount < 4L * byFirstHeight.size() + SPARE_RECORDS) return;
+        if (savedCount >= 4L * byFirstHeight.size() + SPARE_RECORDS) saveAnew(unsynced);
+    }
+
+    void saveAnew(Collection<Extent> unsynced) {
         long end = saved.end();
         for (Extent extent : byFirstHeight.values()) {
             if (!unsynced.contains(extent)) saved.append(extent.encoded());

@@ -37,8 +37,8 @@ public final class BlockLog implements BlockReader {
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
         shelves.put(Shelf.LIVE, RecordLog.open(disk.folder("blocks"), segmentBytes, random));
         shelves.put(Shelf.BACKFILL, RecordLog.open(disk.folder("backfill"), segmentBytes, random));
-        index = new BlockIndex(
-                RecordLog.open(disk.folder("block-index"), INDEX_SEGMENT_BYTES, random), this::isPresent);
+        index = new BlockIndex(RecordLog.open(disk.folder("block-index"), INDEX_SEGMENT_BYTES, random));
+        loadIndex();
         for (Shelf shelf : Shelf.values()) scanUnindexed(shelf);
         endAtOpening = logOf(Shelf.LIVE).end();
     }
@@ -91,16 +91,19 @@ public final class BlockLog implements BlockReader {
     private byte @Nullable [] walkTo(Extent extent, long height) {
         positionsByFirstHeight.remove(extent.firstHeight());
         long position = extent.startPosition();
-        for (int next = 0; ; next++) {
+        int next = 0;
+        for (; ; next++) {
             try {
                 byte[] record = logOf(extent.shelf()).read(position);
+                if (StoredBlock.heightIn(record) != extent.firstHeight() + next) break;
                 if (extent.firstHeight() + next == height) return record;
                 position = RecordLog.after(position, record);
             } catch (DamagedLogException _) {
-                forgetFrom(extent, next, position);
-                return null;
+                break;
             }
         }
+        forgetFrom(extent, next, position);
+        return null;
     }
 
     @Override
@@ -194,7 +197,7 @@ public final class BlockLog implements BlockReader {
             extent = extent.withNext(end, topics);
         } else {
             close(shelf);
-            extent = new Extent(shelf, height, 1, position, end, topics);
+            extent = new Extent(shelf, logOf(shelf).saltAt(position), height, 1, position, end, topics);
         }
         growing.put(shelf, extent);
         index.put(extent);
@@ -219,12 +222,7 @@ public final class BlockLog implements BlockReader {
 
     /// Lengths cannot be trusted beyond a damaged record, so the rest of its extent is given up with it.
     private void forgetFrom(Extent extent, int intactCount, long damagedPosition) {
-        LOG.log(
-                ERROR,
-                "blocks {0,number,#} to {1,number,#} are damaged on disk",
-                extent.firstHeight() + intactCount,
-                extent.lastHeight());
-        damageCount++;
+        noteDamage(new HeightRange(extent.firstHeight() + intactCount, extent.lastHeight()));
         growing.remove(extent.shelf(), extent);
         positionsByFirstHeight.remove(extent.firstHeight());
         Extent intact = extent.cutTo(intactCount, damagedPosition);
@@ -242,9 +240,26 @@ public final class BlockLog implements BlockReader {
         return positions;
     }
 
-    private boolean isPresent(Extent extent) {
-        RecordLog log = logOf(extent.shelf());
-        return extent.startPosition() >= log.start() && extent.endPosition() <= log.end();
+    /// Believes an extent only if the very file that it describes is there, and reaches as far.
+    private void loadIndex() {
+        var lost = new ArrayList<HeightRange>();
+        for (Extent extent : index.readSaved()) {
+            RecordLog log = logOf(extent.shelf());
+            boolean isPruned = extent.startPosition() < log.start();
+            if (isPruned) continue;
+            boolean isPresent = log.isInOneSegment(extent.startPosition(), extent.endPosition())
+                    && log.saltAt(extent.startPosition()) == extent.salt();
+            if (isPresent) index.put(extent);
+            else lost.add(extent.heights());
+        }
+        if (lost.isEmpty()) return;
+        HeightRange.union(lost.stream()).forEach(this::noteDamage);
+        index.saveAnew(List.of());
+    }
+
+    private void noteDamage(HeightRange heights) {
+        LOG.log(ERROR, "blocks {0,number,#} to {1,number,#} are damaged on disk", heights.first(), heights.last());
+        damageCount++;
     }
 
     private void scanUnindexed(Shelf shelf) {

@@ -7,10 +7,12 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
 /// Consecutive heights that lie one after another in one segment: the unit that [BlockIndex] remembers.
-record Extent(Shelf shelf, long firstHeight, int count, long startPosition, long endPosition, Topics topics)
+///
+/// @param salt that of the segment's file. A position alone says nothing, since a log that was lost begins again
+record Extent(Shelf shelf, long salt, long firstHeight, int count, long startPosition, long endPosition, Topics topics)
         implements Writable {
     static final int MAX_COUNT = 4096;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /// New blocks and fetched old ones go to separate logs, so that neither breaks up the other's extents.
     enum Shelf {
@@ -27,21 +29,27 @@ record Extent(Shelf shelf, long firstHeight, int count, long startPosition, long
     }
 
     Extent withNext(long newEndPosition, Topics more) {
-        return new Extent(shelf, firstHeight, count + 1, startPosition, newEndPosition, topics.with(more));
+        return new Extent(shelf, salt, firstHeight, count + 1, startPosition, newEndPosition, topics.with(more));
     }
 
     Extent cutTo(int newCount, long newEndPosition) {
-        return new Extent(shelf, firstHeight, newCount, startPosition, newEndPosition, topics);
+        return new Extent(shelf, salt, firstHeight, newCount, startPosition, newEndPosition, topics);
+    }
+
+    /// Version 1 had no salt, so such a record cannot be believed.
+    static boolean isOutdated(byte[] record) {
+        return record[0] < VERSION;
     }
 
     static Extent read(Reader in) {
         require(in.u8() == VERSION, "unknown version of the block index");
-        return new Extent(in.oneOf(Shelf.values()), in.u64(), in.count(MAX_COUNT), in.u64(), in.u64(), Topics.read(in));
+        return new Extent(
+                in.oneOf(Shelf.values()), in.i64(), in.u64(), in.count(MAX_COUNT), in.u64(), in.u64(), Topics.read(in));
     }
 
     @Override
     public void write(Writer out) {
-        out.u8(VERSION).u8(shelf.ordinal()).u64(firstHeight).u32(count);
+        out.u8(VERSION).u8(shelf.ordinal()).i64(salt).u64(firstHeight).u32(count);
         out.u64(startPosition).u64(endPosition).put(topics);
     }
 }

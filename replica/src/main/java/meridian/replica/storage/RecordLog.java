@@ -1,5 +1,8 @@
 package meridian.replica.storage;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -102,6 +105,16 @@ public final class RecordLog implements AutoCloseable {
     /// The position at which each segment begins.
     public NavigableSet<Long> segmentStarts() {
         return Collections.unmodifiableNavigableSet(bases);
+    }
+
+    /// Whether one segment has all the bytes between these positions.
+    boolean isInOneSegment(long from, long to) {
+        return from >= start() && to <= requireNonNullElse(bases.higher(from), end);
+    }
+
+    /// Tells the segment that has this position from any other file that ever had it.
+    long saltAt(long position) {
+        return segmentAt(requireNonNull(bases.floor(position))).salt();
     }
 
     /// Adds a record, which must not be empty, and returns its position. It is durable after [#sync].

@@ -53,6 +53,10 @@ final class Segment implements AutoCloseable {
         return base;
     }
 
+    long salt() {
+        return salt;
+    }
+
     /// Notes that all below `position` is synced. The slots alternate, so a torn write spoils only one.
     void writeMark(long position) {
         var slot = ByteBuffer.allocate(12).putLong(position).putInt(checksum(position, new byte[0], NO_MARK));
