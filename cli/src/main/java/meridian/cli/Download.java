@@ -17,7 +17,7 @@ public final class Download {
         try (body) {
             for (int length; (length = body.read(buffer)) >= 0; ) {
                 System.out.write(buffer, 0, length);
-                if (System.out.checkError()) throw new CommandFailure("the output could not be written");
+                if (System.out.checkError()) throw new OutputFailure("beyond its first " + total + " bytes");
                 total += length;
                 long megabytes = total / 1_000_000;
                 progress.report(() -> megabytes + " MB are written");

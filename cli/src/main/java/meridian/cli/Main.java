@@ -31,13 +31,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        int exitCode = run(args.length == 0 ? new String[] {"--help"} : args);
-        // PrintWriter and PrintStream hide errors, and a result lost to a full disk must not look like success.
-        if ((Terminal.out().checkError() || System.out.checkError()) && exitCode == 0) {
-            Terminal.note("meridian: the output could not be written");
-            exitCode = FAILURE;
-        }
-        System.exit(exitCode);
+        System.exit(run(args.length == 0 ? new String[] {"--help"} : args));
     }
 
     /// Runs one command in this JVM and returns its exit code.
@@ -47,15 +41,20 @@ public final class Main {
                 subcommandsFor(args).stream().map(ServiceLoader.Provider::get).toList();
         var commands = new CommandLine(new Main());
         subcommands.forEach(commands::addSubcommand);
+        int exitCode = commands.setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setParameterExceptionHandler(Main::reportUsage)
+                .setExecutionExceptionHandler(Main::reportFailure)
+                .execute(args);
         try {
-            return commands.setCaseInsensitiveEnumValuesAllowed(true)
-                    .setExpandAtFiles(false)
-                    .setUsageHelpWidth(110)
-                    .setParameterExceptionHandler(Main::reportUsage)
-                    .setExecutionExceptionHandler(Main::reportFailure)
-                    .execute(args);
-        } finally {
-            Terminal.out().flush();
+            Terminal.finish();
+            // The help goes past the terminal.
+            if (exitCode == 0 && System.out.checkError()) throw new OutputFailure("whole");
+            return exitCode;
+        } catch (OutputFailure lost) {
+            Terminal.note("meridian: " + Causes.describe(lost));
+            return FAILURE;
         }
     }
 
@@ -84,6 +83,12 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) {
         if (System.getenv("MERIDIAN_DEBUG") != null) {
             System.getLogger(Main.class.getName()).log(System.Logger.Level.ERROR, "The command failed", failure);
+        }
+        try {
+            Terminal.finish();
+        } catch (OutputFailure lost) {
+            if (!lost.equals(failure) && !lost.equals(failure.getCause()))
+                Terminal.note("meridian: " + Causes.describe(lost));
         }
         Terminal.note("meridian: " + Causes.describe(failure));
         return FAILURE;

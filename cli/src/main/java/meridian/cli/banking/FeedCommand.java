@@ -3,7 +3,6 @@ package meridian.cli.banking;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
+import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -77,7 +77,7 @@ public final class FeedCommand implements Subcommand {
                 print(gateway, http);
             } else {
                 OutputFiles.requireWritable(receiptFile);
-                Files.write(receiptFile, gateway.get("/v1/feed/" + height + "/" + index + "/receipt"));
+                OutputFiles.write(receiptFile, gateway.get("/v1/feed/" + height + "/" + index + "/receipt"));
             }
         }
         return 0;
@@ -88,13 +88,20 @@ public final class FeedCommand implements Subcommand {
         byte[] page = page(gateway, height);
         long last = follow ? Long.MAX_VALUE : number(page, "as_of");
         var out = new CsvOutput(Terminal.out(), COLUMNS.toArray(String[]::new));
-        while (true) {
+        for (long from = height; ; ) {
             http.raiseFloor(number(page, "as_of"));
             long next = number(page, "next_height");
             var coming = new FutureTask<>(() -> page(gateway, next));
             if (next <= last) Thread.startVirtualThread(coming);
-            printEntries(page, out);
-            if (Terminal.out().checkError() || next > last) return;
+            try {
+                printEntries(page, out);
+                Terminal.out().flush();
+            } catch (OutputFailure e) {
+                throw e.advising("drop any rows from height " + from + " on, and go on with --height " + from
+                        + (from == height && index > 0 ? " --index " + index : ""));
+            }
+            if (next > last) return;
+            from = next;
             try {
                 page = coming.get();
             } catch (ExecutionException e) {

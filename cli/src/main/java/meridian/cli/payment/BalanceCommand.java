@@ -2,7 +2,6 @@ package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -43,7 +42,7 @@ public final class BalanceCommand implements Subcommand {
         try (var http = new ClusterHttp(cluster)) {
             JsonNode answer = new BankGateway(cluster, http, Spellings.bankOf(account))
                     .balance(account, minHeight, proofFile != null);
-            if (proofFile != null) Files.write(proofFile, Json.toBytes(Json.child(answer, "proof")));
+            if (proofFile != null) OutputFiles.write(proofFile, Json.toBytes(Json.child(answer, "proof")));
             String balance = Json.text(answer, "balance") + " " + spellings.currency();
             Terminal.out().println(account + " holds " + balance + " at height " + Json.integer(answer, "height"));
         }

@@ -1,19 +1,42 @@
 package meridian.cli.payment;
 
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 
-/// Finds a bad output path before any money moves.
+/// The files that commands write results to.
 public final class OutputFiles {
     private OutputFiles() {}
 
+    /// Finds a bad path before any money moves.
     public static void requireWritable(Path file) {
         Path folder = file.toAbsolutePath().getParent();
         if (folder == null || Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         if (!Files.isDirectory(folder)) throw new CommandFailure("the folder " + folder + " does not exist");
         if (!Files.isWritable(Files.exists(file) ? file : folder)) {
             throw new CommandFailure("no permission to write " + file);
+        }
+    }
+
+    public static void write(Path file, byte[] content) {
+        write(file, out -> out.write(content));
+    }
+
+    interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    /// A failure names the file, which the system's own message does not.
+    static void write(Path file, Content content) {
+        try (var out = new BufferedOutputStream(Files.newOutputStream(file))) {
+            content.writeTo(out);
+        } catch (IOException | UncheckedIOException e) {
+            throw new CommandFailure(file + " could not be written whole: " + Causes.describe(e), e);
         }
     }
 }

@@ -53,6 +53,7 @@ final class Submission {
     private final AtomicReferenceArray<@Nullable Answer> answers;
 
     private int finishedRows;
+    private volatile boolean isStopped;
 
     /// @param patience a bank's transfers are given up once this has passed without progress
     /// @param finished gets every row with its last answer, in the file's order and on the caller's thread
@@ -69,6 +70,7 @@ final class Submission {
     }
 
     /// Finishes every row, whatever fails along the way, and the early ones while the later ones are being sent.
+    /// Only if a row cannot be passed on does it stop sending, and throw.
     void run(Function<String, BankGateway> gateways) throws InterruptedException {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Map<String, IntStream.Builder> byBank = rowsByBank();
@@ -82,9 +84,14 @@ final class Submission {
             }));
             threads.shutdown();
             var progress = new Progress();
-            while (!threads.awaitTermination(LOOK_AGAIN_MS, TimeUnit.MILLISECONDS)) {
-                finishWhile(answer -> !answer.status().isOpen());
-                progress.report(() -> answered.get() + " of " + transfers.size() + " transfers are answered");
+            try {
+                while (!threads.awaitTermination(LOOK_AGAIN_MS, TimeUnit.MILLISECONDS)) {
+                    finishWhile(answer -> !answer.status().isOpen());
+                    progress.report(() -> answered.get() + " of " + transfers.size() + " transfers are answered");
+                }
+            } catch (RuntimeException e) {
+                isStopped = true;
+                throw e;
             }
         }
         finishWhile(_ -> true);
@@ -168,7 +175,7 @@ final class Submission {
         private int settle(Chunk chunk) {
             int[] open = chunk.rows;
             try {
-                for (int failures = 1; !isGivenUp; failures++) {
+                for (int failures = 1; !isGivenUp && !isStopped; failures++) {
                     open = attempt(chunk.number, open);
                     if (open.length == 0) break;
                     if (System.nanoTime() - progressNanos > patience.toNanos()) isGivenUp = true;

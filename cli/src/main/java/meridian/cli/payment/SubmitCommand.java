@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.cli.CommandFailure;
+import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -90,8 +91,13 @@ public final class SubmitCommand implements Subcommand {
             table.print(answer, row);
             if (reportFile != null) reported.add(answer);
         });
-        if (dryRun) submission.rehearse();
-        else send(submission, cluster);
+        try {
+            if (dryRun) submission.rehearse();
+            else send(submission, cluster);
+            Terminal.out().flush();
+        } catch (OutputFailure e) {
+            throw dryRun ? e : e.advising("rows may have been paid, so submit the file again for their outcomes");
+        }
         if (xml != null && reportFile != null) xml.writeReport(reportFile, reported);
         String summary = table.summary() + (xml == null ? "" : describe(xml.unhandled()));
         if (dryRun || (table.isAllCertified() && (xml == null || xml.unhandled().isEmpty()))) {

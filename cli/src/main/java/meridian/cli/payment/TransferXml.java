@@ -1,10 +1,8 @@
 package meridian.cli.payment;
 
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -202,12 +200,10 @@ final class TransferXml implements PaymentFile {
     }
 
     /// Writes the pacs.002, given an answer for each row.
-    void writeReport(Path file, List<Answer> answers) throws IOException {
+    void writeReport(Path file, List<Answer> answers) {
         List<Settlement> settlements = IntStream.range(0, size())
                 .mapToObj(row -> new Settlement(answers.get(row), Objects.requireNonNullElse(salts.get(row), "")))
                 .toList();
-        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-            Pacs002.write(out, unhandled, payments, settlements);
-        }
+        OutputFiles.write(file, out -> Pacs002.write(out, unhandled, payments, settlements));
     }
 }
