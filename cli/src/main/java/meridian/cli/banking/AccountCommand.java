@@ -80,12 +80,20 @@ public final class AccountCommand extends CommandGroup {
                 throw new CommandFailure("account numbers end at " + AccountId.MAX_NUMBER);
             }
         }
-        sending.sendMany(firsts.stream()
-                .flatMap(first -> range(first, accounts.count))
-                .map(account -> {
-                    ObjectNode json = single ? sending.operation(kind) : sending.operation(kind, account);
-                    return new Request(Spellings.bankOf(account), account, json.put("account", account));
-                }));
+        String lead = firsts.getFirst();
+        ObjectNode leading =
+                single ? sending.operation(kind) : sending.firstOperation(kind, Spellings.bankOf(lead), lead);
+        sending.sendMany(
+                request(lead, leading),
+                firsts.stream()
+                        .flatMap(first -> range(first, accounts.count))
+                        .skip(1)
+                        .map(account ->
+                                request(account, account.equals(lead) ? leading : sending.operation(kind, account))));
+    }
+
+    private static Request request(String account, ObjectNode operation) {
+        return new Request(Spellings.bankOf(account), account, operation.put("account", account));
     }
 
     private static Stream<String> range(String first, long count) {

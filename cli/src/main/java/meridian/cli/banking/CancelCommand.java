@@ -4,6 +4,9 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -12,6 +15,7 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.Spellings;
 import meridian.cli.payment.BankGateway;
+import meridian.client.Answer;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Kind;
 import picocli.CommandLine.Command;
@@ -24,6 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
         name = "cancel",
         description = "Make sure that an id never pays, or learn that it has. Exits with 0 only if it moved no money.")
 public final class CancelCommand implements Subcommand {
+    private static final String NOT_SETTLED = ": the id is not settled; try again";
+
     @Mixin
     ClusterOption dir = new ClusterOption();
 
@@ -36,27 +42,39 @@ public final class CancelCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        ObjectNode cancel = Json.object()
-                .put("kind", Kind.CANCEL.label())
-                .put("id", Spellings.id(id).toString());
+        UUID given = Spellings.id(id);
         try (var http = new ClusterHttp(cluster)) {
             var gateway = new BankGateway(cluster, http, bank);
-            var answer = gateway.send(BankGateway.Body.ofOperations(List.of(cancel)), null, Duration.ofSeconds(15))
-                    .getFirst();
-            if (!answer.status().isCertified())
-                throw new CommandFailure(answer.describe() + ": the id is not settled; try again");
-            Terminal.out()
-                    .println(answer.describe() + ": id " + id + ", height " + answer.height() + ", index "
-                            + answer.index());
-            if (answer.isApplied()) throw new CommandFailure("too late: it has been applied" + adviceFrom(gateway));
+            Answer own = cancel(gateway, given);
+            // An earlier release's pay-linked paid under this id in place of the given one.
+            UUID derived = CommandIds.derived(given, CommandIds.FIRST_LINKED);
+            Optional<Answer> earlier = own.status().isCertified() && !own.isApplied()
+                    ? gateway.outcome(derived).filter(Answer::isApplied)
+                    : Optional.empty();
+            report(gateway, earlier.isPresent() ? derived : given, earlier.orElse(own));
+        } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
+            throw new CommandFailure("pending (" + Causes.describe(e) + ")" + NOT_SETTLED, e);
         }
         return 0;
     }
 
-    private String adviceFrom(BankGateway gateway) throws InterruptedException {
-        String kind = Json.parse(gateway.get("/v1/transfers/" + Spellings.id(id)))
-                .path("kind")
-                .asString("");
+    private static Answer cancel(BankGateway gateway, UUID id) throws InterruptedException {
+        ObjectNode cancel = Json.object().put("kind", Kind.CANCEL.label()).put("id", id.toString());
+        return gateway.send(BankGateway.Body.ofOperations(List.of(cancel)), null, Duration.ofSeconds(15))
+                .getFirst();
+    }
+
+    private static void report(BankGateway gateway, UUID id, Answer answer) throws InterruptedException {
+        if (!answer.status().isCertified()) throw new CommandFailure(answer.describe() + NOT_SETTLED);
+        Terminal.out()
+                .println(
+                        answer.describe() + ": id " + id + ", height " + answer.height() + ", index " + answer.index());
+        if (answer.isApplied()) throw new CommandFailure("too late: it has been applied" + adviceFrom(gateway, id));
+    }
+
+    private static String adviceFrom(BankGateway gateway, UUID id) throws InterruptedException {
+        String kind =
+                Json.parse(gateway.get("/v1/transfers/" + id)).path("kind").asString("");
         return kind.equals(Kind.HOLD.label())
                 ? ". It placed a hold, which a cancel does not release; 'hold show' tells what became of it"
                 : "";

@@ -35,8 +35,10 @@ public final class PayLinkedCommand implements Subcommand {
         for (int i = 0; i < count; i++) {
             String from = sending.account(words.get(3 * i));
             if (!Spellings.bankOf(from).equals(bank)) throw new CommandFailure("all payers must be at one bank");
-            ObjectNode json = sending.operation(Kind.TRANSFER, Integer.toString(i))
-                    .put("from", from)
+            ObjectNode json = i == 0
+                    ? sending.firstOperation(Kind.TRANSFER, bank, CommandIds.FIRST_LINKED)
+                    : sending.operation(Kind.TRANSFER, Integer.toString(i));
+            json.put("from", from)
                     .put("to", sending.account(words.get(3 * i + 1)))
                     .put("amount", sending.amount(words.get(3 * i + 2)))
                     .put("linked", i < count - 1);

@@ -1,6 +1,5 @@
 package meridian.cli.banking;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -20,7 +19,9 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
+import meridian.cli.OutputFailure;
 import meridian.cli.Progress;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
@@ -87,9 +88,24 @@ final class Sending {
         return operation(kind, parsedId());
     }
 
-    /// One of several, whose id follows from the command's and from a name that tells it from the others.
+    /// The first of several: see [CommandIds].
+    ObjectNode firstOperation(Kind kind, String bank, String name) throws IOException, InterruptedException {
+        if (id.equals(freshId)) return operation(kind);
+        Cluster cluster = dir.open();
+        try (var http = new ClusterHttp(cluster)) {
+            return operation(kind, CommandIds.ofFirst(new BankGateway(cluster, http, bank), parsedId(), name));
+        } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
+            throw new CommandFailure("pending (" + Causes.describe(e) + "); " + howToGoOn(), e);
+        }
+    }
+
+    /// One of the others, whose id follows from the command's and from a name that tells it from the rest.
     ObjectNode operation(Kind kind, String name) {
-        return operation(kind, UUID.nameUUIDFromBytes((parsedId() + "/" + name).getBytes(UTF_8)));
+        return operation(kind, CommandIds.derived(parsedId(), name));
+    }
+
+    private String howToGoOn() {
+        return "to go on, repeat the command with --id " + id;
     }
 
     private UUID parsedId() {
@@ -111,21 +127,27 @@ final class Sending {
     }
 
     void send(Stream<Request> requests, Predicate<Answer> isSuccess) throws IOException, InterruptedException {
-        send(requests, 1, new Tally(isSuccess));
+        send(null, requests, 1, new Tally(isSuccess));
     }
 
     /// The same with several requests under way, so that only each bank's operations keep their order.
-    void sendMany(Stream<Request> requests) throws IOException, InterruptedException {
-        send(requests, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
+    ///
+    /// @param first goes alone. If its id is cancelled or another operation's, the rest are not sent
+    void sendMany(Request first, Stream<Request> rest) throws IOException, InterruptedException {
+        send(first, rest, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
     }
 
-    private void send(Stream<Request> requests, int underWay, Tally tally) throws IOException, InterruptedException {
+    private void send(@Nullable Request first, Stream<Request> requests, int underWay, Tally tally)
+            throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         var progress = new Progress();
         var seriesByBank = new HashMap<String, Series>();
         try (var http = new ClusterHttp(cluster)) {
-            requests.gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
+            if (first != null) print(exchange(cluster, http, Parcel.in(new Series(), List.of(first))), tally);
+            boolean isCalledOff = tally.firstFailure != null && tally.firstFailure.status() != Status.DECLINED;
+            (isCalledOff ? Stream.<Request>empty() : requests)
+                    .gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
                     .flatMap(window -> byBank(window).stream())
                     .takeWhile(_ -> leftOpen == null)
                     .map(ofBank ->
@@ -135,9 +157,10 @@ final class Sending {
                         print(answered, tally);
                         progress.report(() -> tally.sent + " operations sent");
                     });
-            if (leftOpen != null)
-                throw new CommandFailure(leftOpen.describe() + "; to go on, repeat the command with --id " + id);
+            if (leftOpen != null) throw new CommandFailure(leftOpen.describe() + "; " + howToGoOn());
             if (receiptFile != null) saveReceipt(cluster, http, tally, receiptFile);
+        } catch (OutputFailure e) {
+            throw e.advising("operations may have applied; " + howToGoOn());
         }
         if (tally.firstFailure == null) return;
         String share = tally.sent == 1 ? "" : tally.failed + " of " + tally.sent + " did not apply; the first was ";
@@ -186,6 +209,7 @@ final class Sending {
             if (answer.status().isCertified()) tally.lastCertified = request;
             if (!tally.isSuccess.test(answer) && tally.failed++ == 0) tally.firstFailure = answer;
         }
+        Terminal.out().flush();
     }
 
     private Answered exchange(Cluster cluster, ClusterHttp http, Parcel parcel) {

@@ -112,7 +112,10 @@ public final class ClusterHttp implements AutoCloseable {
 
     private static CommandFailure failure(Entry target, int status, byte[] body) {
         String cause = target + " answered " + status + reasonIn(body);
-        return status == 408 || status == 429 || status >= 500 ? new NotNow(cause) : new CommandFailure(cause);
+        if (status == 404) return new Absent(cause);
+        return status == 202 || status == 408 || status == 429 || status >= 500
+                ? new NotNow(cause)
+                : new CommandFailure(cause);
     }
 
     private static String reasonIn(byte[] body) {
@@ -147,6 +150,13 @@ public final class ClusterHttp implements AutoCloseable {
     @Override
     public void close() {
         client.shutdownNow();
+    }
+
+    /// The process serves, and has no such thing.
+    public static final class Absent extends CommandFailure {
+        Absent(String cause) {
+            super(cause);
+        }
     }
 
     /// The process is starting, busy or failing, and may serve the same request in a moment. A request that changes

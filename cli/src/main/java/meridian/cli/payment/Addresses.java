@@ -38,7 +38,8 @@ final class Addresses {
         this.gateways = gateways;
     }
 
-    /// Returns the first value that `serves`, or else the first at all. With none, it throws the first failure.
+    /// Returns the first value that `serves`, or else the first at all. With none, it throws a failure: if there
+    /// is one, that of an attempt which may have had its effect.
     ///
     /// @param didNothing whether a value shows that its attempt had no effect
     <T> Result<T> call(Call<T> call, Predicate<T> serves, Predicate<T> didNothing) throws InterruptedException {
@@ -64,8 +65,11 @@ final class Addresses {
         } finally {
             attempts.forEach(Thread::interrupt);
         }
-        Ending<T> best =
-                ended.stream().filter(each -> each.value != null).findFirst().orElse(ended.getFirst());
+        Ending<T> best = ended.stream()
+                .filter(each -> each.value != null)
+                .findFirst()
+                .or(() -> ended.stream().filter(each -> !isFinal(each)).findFirst())
+                .orElse(ended.getFirst());
         return resultOf(best, ended, attempts.size(), didNothing);
     }
 

@@ -5,9 +5,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
@@ -53,7 +55,8 @@ public final class BankGateway {
         this.cluster = cluster;
         this.http = http;
         List<Entry> gateways = cluster.gatewaysOf(bank);
-        if (gateways.isEmpty()) throw new CommandFailure("unknown bank " + bank);
+        if (gateways.isEmpty())
+            throw new CommandFailure("unknown bank " + bank + ": " + cluster.dir() + " has no gateway of it");
         addresses = new Addresses(gateways);
     }
 
@@ -135,11 +138,34 @@ public final class BankGateway {
         long floor = http.floor();
         String atFloor = floor == 0 ? path : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor;
         return addresses
-                .call(
-                        gateway -> http.exchange(gateway, ClusterHttp.request(gateway, atFloor, SLACK)),
-                        _ -> true,
-                        _ -> true)
-                .value();
+                .call(gateway -> read(gateway, atFloor), _ -> true, _ -> true)
+                .value()
+                .get();
+    }
+
+    /// That there is no such thing is an answer too, so the other gateway's trouble must not hide it.
+    private Supplier<byte[]> read(Entry gateway, String path) throws InterruptedException {
+        try {
+            byte[] body = http.exchange(gateway, ClusterHttp.request(gateway, path, SLACK));
+            return () -> body;
+        } catch (ClusterHttp.Absent absent) {
+            return () -> {
+                throw absent;
+            };
+        }
+    }
+
+    /// The certified outcome of an id, or empty if it is proven unused.
+    ///
+    /// @throws ClusterHttp.NotNow if it is pending, or nothing could be proven
+    public Optional<Answer> outcome(UUID id) throws InterruptedException {
+        var answers = new ArrayList<Answer>();
+        try (JsonParser json = JSON.createParser(get("/v1/transfers/" + id))) {
+            OutcomeJson.read(json, answers::add);
+            return Optional.of(answers.getFirst());
+        } catch (ClusterHttp.Absent _) {
+            return Optional.empty();
+        }
     }
 
     private record Outcomes(byte[] json, List<Answer> answers) {
