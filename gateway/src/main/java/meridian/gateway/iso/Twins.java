@@ -52,7 +52,7 @@ final class Twins {
         int first = settlements.size();
         int end = endOfRound(first);
         List<Instruction> some = instructions.subList(first, end);
-        return round.settle(some.stream().map(this::guarded).toList(), turnOf(first, end))
+        return round.settle(some.stream().map(this::guarded).toList(), turnOf(end))
                 .thenCompose(answers -> {
                     for (int i = 0; i < some.size(); i++) settlements.add(named(some.get(i), answers.get(i)));
                     for (int i = 0; i < some.size(); i++) learn(some.get(i), answers.get(i));
@@ -82,13 +82,14 @@ final class Twins {
         };
     }
 
-    /// The first round waits for the request before, and only the last lets the next one in.
-    private @Nullable Turn turnOf(int first, int end) {
+    /// Every round waits for the request before, since a gateway answers known ids out of turn. Only the last lets the
+    /// next request in.
+    private @Nullable Turn turnOf(int end) {
         if (turn == null) return null;
         UUID label = turn.label();
         if (end < instructions.size())
             label = new UUID(~label.getMostSignificantBits(), label.getLeastSignificantBits());
-        return new Turn(label, first == 0 ? turn.after() : null);
+        return new Turn(label, turn.after());
     }
 
     private Settlement named(Instruction sent, Settlement settlement) {
