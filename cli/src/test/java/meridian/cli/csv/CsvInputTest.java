@@ -37,6 +37,7 @@ class CsvInputTest {
                 "balance\taccount\r1250\tb01-1\r.5\tB02-0007\r",
                 "Balances, 5\" of them\n\n,,\n account , balance ,\nB01-1 , 1250.00 ,\n,,\n\nB02-7,0.50,\n,,\n",
                 ",account,#note,balance\n0,B01-1,\"two\nlines\",1250.00\n1,B02-7,,0.50\n",
+                "balance,account\n1250,B01-1\n0.50,\"B02-7\"",
                 "account,note,balance\nB01-1,,1250.00\nB02-7,,0.50",
                 "account;balance\nB01-1;1250\nB02-7;0,50\n;\nTotal:;1.250,50",
                 "#name,account,balance\nTotal,B01-1,1250\nShop,B02-7,0.50\nTotal,,1250.50\n",
@@ -69,7 +70,9 @@ class CsvInputTest {
                 arguments("account;balance\r\nB01-1;1,00 EUR\r\nB01-2;1234567,8", "row 3: the file looks cut off"),
                 arguments("account,balance\nB01-1,1.5\nB01-2,1.25\nB01-3,12", "row 4: the file looks cut off"),
                 arguments("account,balance,#name\nB01-1,1,A\nB01-2,12", "it has fewer cells than every other row"),
-                arguments("balance,account\n" + "1,B01-100\n".repeat(5) + "1,B01-1", "its last cell is shorter"),
+                arguments("balance,account\n" + "1,B01-100\n".repeat(5) + "1,B01-1", "could be part of a longer"),
+                arguments("balance,account\n1,B01-1500\n1,B01-950\n1,B01-12", "row 4: the file looks cut off"),
+                arguments("balance,account,#name\n1,B01-12", "row 2: the file looks cut off"),
                 arguments("account,balance\nB01-1,\"1\n\u001B2\"\n", "balance '1??2'"),
                 arguments("account,balance\nB03-1,1\n", "row 2: account 'B03-1': unknown bank B03"));
     }

@@ -112,8 +112,7 @@ public final class CsvInput {
         int lastColumn = header.namedWidth() - 1;
         Columns.Sum summed = columns.sum();
         var last = new LastRow(
-                lastColumn,
-                summed != null && summed.column().equals(header.names().get(lastColumn)));
+                header, summed != null && summed.column().equals(header.names().get(lastColumn)));
         boolean endsInData = false;
         try (CSVParser parser = CSVParser.parse(lines, header.format())) {
             Iterator<CSVRecord> records = parser.iterator();
@@ -134,7 +133,7 @@ public final class CsvInput {
         }
         if (!endsInData || text.endsWithLineEnd()) return;
         rowNumber--;
-        String oddity = last.oddity(text.endsWithQuote() || (summed != null && summed.isVouchedFor()));
+        String oddity = last.oddity(text.endsWithQuote(), summed != null && summed.isVouchedFor());
         if (oddity != null) {
             throw failure("the file looks cut off, since it has no last line end and " + oddity
                     + "; if it is whole, add the line end");
@@ -245,6 +244,16 @@ public final class CsvInput {
         /// The value of a cell that may be empty.
         public <T> T getOr(String column, Function<String, T> parser, T ifEmpty) {
             return text(column).isEmpty() ? ifEmpty : get(column, parser);
+        }
+
+        /// Whether a column that is not read holds this word, in any letter case.
+        public boolean hidesWord(String word) {
+            for (int i = 0; i < Math.min(cells.size(), header.namedWidth()); i++) {
+                String column = header.names().get(i);
+                boolean isUnread = !columns.has(column) && !column.startsWith("#");
+                if (isUnread && Cells.trim(cells.get(i)).equalsIgnoreCase(word)) return true;
+            }
+            return false;
         }
 
         public long number() {

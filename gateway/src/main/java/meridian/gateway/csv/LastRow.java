@@ -1,16 +1,25 @@
 package meridian.gateway.csv;
 
+import java.util.List;
+import java.util.Set;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /// Notices a file that was cut off inside its last row. Many whole files have no last line end, so that alone says
-/// nothing: the row must also end unlike every other.
+/// nothing: the row must also end unlike every other, or in a cell that would mean something else if it were cut.
 final class LastRow {
     private static final int LONGEST = Long.SIZE - 1;
 
-    /// Fewer accounts than this often have one length by chance.
+    /// The beginning of an account, or of a bank's name, is another one.
+    private static final Set<String> NAMING = Set.of("from", "to", "account", "target", "identifier");
+
+    /// Left empty, these stand for a default that may be the opposite of what was written.
+    private static final Set<String> DEFAULTING = Set.of("action", "currency");
+
+    /// Fewer cells than this often have one length by chance.
     private static final int ROWS_THAT_SET_A_LENGTH = 5;
 
+    private final List<String> names;
     private final int column;
     private final boolean isAmount;
 
@@ -19,12 +28,13 @@ final class LastRow {
 
     private long earlierRows;
     private int narrowestEarlier = Integer.MAX_VALUE;
+    private String lastCell = "";
     private int size;
     private int width = -1;
 
-    /// @param column the table's last
-    LastRow(int column, boolean isAmount) {
-        this.column = column;
+    LastRow(Header header, boolean isAmount) {
+        names = header.names();
+        column = header.namedWidth() - 1;
         this.isAmount = isAmount;
     }
 
@@ -35,19 +45,24 @@ final class LastRow {
             narrowestEarlier = Math.min(narrowestEarlier, width);
         }
         width = row.size();
+        lastCell = row.get(width - 1);
         String cell = column < width ? Cells.trim(row.get(column)) : "";
         size = Math.min(LONGEST, isAmount ? decimalsOf(cell) : cell.length());
     }
 
-    /// How the last row differs, or null. It counts only if nothing follows that row in the file.
+    /// Why the last row is in doubt, or null. It counts only if nothing follows that row in the file.
     @Nullable
-    String oddity(boolean isSumKnown) {
+    String oddity(boolean isQuoted, boolean isSumKnown) {
+        String name = isQuoted || width > names.size() ? "" : names.get(width - 1);
+        if (NAMING.contains(name)) return "its last cell, " + Cells.quote(lastCell) + ", could be part of a longer one";
+        if (DEFAULTING.contains(name) && lastCell.isEmpty()) return "it ends where its " + name + " would be";
         if (earlierRows == 0) return null;
         if (width < narrowestEarlier) return "it has fewer cells than every other row";
         boolean isUnlike = (earlierSizes >>> size & 1) == 0 && earlierSizes >>> size != 0;
-        if (isAmount) return isUnlike && !isSumKnown ? "its amount has decimals unlike every other row's" : null;
+        if (isAmount)
+            return isUnlike && !isQuoted && !isSumKnown ? "its amount has decimals unlike every other row's" : null;
         boolean othersAgree = earlierRows >= ROWS_THAT_SET_A_LENGTH && Long.bitCount(earlierSizes) == 1;
-        return isUnlike && othersAgree ? "its last cell is shorter than every other row's" : null;
+        return isUnlike && othersAgree && !isQuoted ? "its last cell is shorter than every other row's" : null;
     }
 
     /// The digits after the last mark, whatever stands behind them.
