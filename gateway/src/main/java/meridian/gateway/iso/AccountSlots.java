@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.function.LongConsumer;
 import meridian.client.core.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -12,15 +13,22 @@ import meridian.protocol.crypto.Sha256;
 /// A hash table from identifiers to numbers that can lie in a mapped file, where a search reads about one page.
 ///
 /// A slot holds 128 bits of the identifier's hash in place of the identifier, and half of them are mixed with the
-/// value. So damage can lose a row, but cannot make an identifier stand for another account.
-record AccountSlots(MemorySegment slots) {
+/// value.
+///
+/// @param check is given an offset in each of the [CheckedSlots] pages that a search is about to read, and may throw
+record AccountSlots(MemorySegment slots, LongConsumer check) {
     static final long ABSENT = 0;
 
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int KEY = 0;
     private static final int CHECK = 8;
     private static final int VALUE = 16;
-    private static final int SLOT_BYTES = 24;
+    static final int SLOT_BYTES = 24;
+
+    /// For slots that have never left this process's memory.
+    AccountSlots(MemorySegment slots) {
+        this(slots, _ -> {});
+    }
 
     /// Of the zeroed memory for this many identifiers at most.
     static long bytesFor(long identifiers) {
@@ -48,6 +56,7 @@ record AccountSlots(MemorySegment slots) {
         long slot = Math.unsignedMultiplyHigh(hash.a(), count);
         for (long left = count; left > 0; left--, slot = slot + 1 == count ? 0 : slot + 1) {
             long at = slot * SLOT_BYTES;
+            if (left == count || at % CheckedSlots.PAGE_BYTES == 0) check.accept(at);
             long value = slots.get(WORD, at + VALUE);
             if (value == ABSENT) return at;
             if (slots.get(WORD, at + KEY) == hash.a() && slots.get(WORD, at + CHECK) == checkOf(hash, value)) return at;

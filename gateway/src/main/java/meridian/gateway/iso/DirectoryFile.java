@@ -82,8 +82,12 @@ public final class DirectoryFile {
             DirectoryRows rows = source.rowsOf(main);
             DirectoryRows changed = source.rowsOf(changes);
             if (rows == null || changed == null) return null;
-            rows.check(main.file().toString(), roster, doubts);
-            changed.check(changes.file().toString(), roster, doubts);
+            Directory inUse = current.get();
+            MalformedException.require(
+                    inUse == null || inUse.size() == 0 || !rows.equals(DirectoryRows.NONE),
+                    main.file() + " is missing; to empty the directory, leave its header");
+            rows.check(main.file().toString(), changed, roster, doubts);
+            changed.check(changes.file().toString(), DirectoryRows.NONE, roster, doubts);
             var directory = new Directory(rows, changed, roster);
             current.set(directory);
             return directory;

@@ -24,10 +24,10 @@ import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /// Gives the rows of one directory file, and for a large one keeps an index that later processes only map. The index is
-/// a cache: it is built anew whenever it is missing or the file has been touched.
+/// a cache: it is built anew whenever it is missing or damaged, or the file has been touched.
 ///
-/// It holds the accounts' slots, the rest of the rows, a checksum of that rest and the file's stamp, and the slots'
-/// size.
+/// It holds the accounts' slots; a rest, with the checksums of their pages and the other rows; a checksum of that rest
+/// and the file's stamp; and the slots' size.
 ///
 /// @param spareFolder for the index, if the file's own folder cannot be written
 record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
@@ -78,7 +78,9 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
                 // Slots are filled in no order, so in a mapped file each page would be written back many times.
                 MemorySegment slots = arena.allocate(slotBytes, Long.BYTES);
                 var rest = new Writer();
-                DirectoryReader.read(file, isChanges, new AccountSlots(slots)).writeRest(rest);
+                DirectoryRows rows = DirectoryReader.read(file, isChanges, new AccountSlots(slots));
+                CheckedSlots.writeChecksums(slots, rest);
+                rows.writeRest(rest);
                 for (long at = 0; at < slotBytes; ) {
                     at += channel.write(slots.asSlice(at, Math.min(SMALL_BYTES, slotBytes - at))
                             .asByteBuffer());
@@ -95,7 +97,7 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
         }
     }
 
-    /// Null if there is no such index, or it is not of the file as that is now.
+    /// Null if there is no such index, or it is damaged, or not of the file as that is now.
     private @Nullable DirectoryRows mapped(Path index) throws IOException {
         MemorySegment all;
         try (var channel = FileChannel.open(index)) {
@@ -111,7 +113,9 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
         if (slotBytes < 0 || slotBytes > restEnd || restEnd - slotBytes > 2 * Files.size(file)) return null;
         byte[] rest = all.asSlice(slotBytes, restEnd - slotBytes).toArray(ValueLayout.JAVA_BYTE);
         if (!checksum.equals(checksum(stamp(), slotBytes, rest))) return null;
-        return DirectoryRows.readRest(new AccountSlots(all.asSlice(0, slotBytes)), new Reader(rest));
+        var in = new Reader(rest);
+        AccountSlots slots = CheckedSlots.read(all.asSlice(0, slotBytes), in);
+        return slots == null ? null : DirectoryRows.readRest(slots, in);
     }
 
     /// No program can change a file and keep its `ctime`.
@@ -121,7 +125,7 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
 
     private static Hash checksum(String stamp, long slotBytes, byte[] rest) {
         return Sha256.of(
-                "directory-index/1", out -> out.text(stamp).u64(slotBytes).raw(rest));
+                "directory-index/2", out -> out.text(stamp).u64(slotBytes).raw(rest));
     }
 
     private String name(String suffix) {

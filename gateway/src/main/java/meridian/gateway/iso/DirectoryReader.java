@@ -71,6 +71,9 @@ final class DirectoryReader {
 
     private void add(CsvInput.Row row) {
         boolean removes = isChanges && row.getOr("action", DirectoryReader::isRemoval, false);
+        if (row.hidesWord("remove")) {
+            throw row.failure("a row is removed only by the column action, in " + Directory.CHANGES);
+        }
         switch (row.text("type").toLowerCase(Locale.ROOT)) {
             case "bic" -> addAgent(row, true, row.get("identifier", Identifiers::checkedBic), removes);
             case "member" -> addAgent(row, false, row.get("identifier", Identifiers::unrounded), removes);

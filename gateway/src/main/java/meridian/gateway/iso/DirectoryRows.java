@@ -41,9 +41,10 @@ record DirectoryRows(AccountSlots accounts, List<Named> banks, List<Agent> agent
 
     /// Checks what only a roster can tell.
     ///
+    /// @param later rows that override these
     /// @param doubts hears of an unknown bank or an unread column, and may throw
     /// @throws MalformedException naming the row that contradicts the roster
-    void check(String file, Roster roster, Consumer<String> doubts) {
+    void check(String file, DirectoryRows later, Roster roster, Consumer<String> doubts) {
         unread.forEach(doubts);
         for (Named named : banks) {
             if (roster.bankNamed(named.bank) == null) {
@@ -53,11 +54,18 @@ record DirectoryRows(AccountSlots accounts, List<Named> banks, List<Agent> agent
         for (Agent agent : agents) {
             for (Bank bank : roster.banks()) {
                 String own = agent.isBic ? (bank.bic() == null ? "" : Identifiers.fullBic(bank.bic())) : bank.name();
-                if (own.equals(agent.identifier) && !agent.bank.isEmpty() && !agent.bank.equals(bank.name())) {
+                if (own.equals(agent.identifier)
+                        && !agent.bank.isEmpty()
+                        && !agent.bank.equals(bank.name())
+                        && !later.names(agent)) {
                     throw new MalformedException(file + ", row " + agent.row + ": " + DirectoryReader.TWO_MEANINGS);
                 }
             }
         }
+    }
+
+    private boolean names(Agent other) {
+        return agents.stream().anyMatch(own -> own.isBic == other.isBic && own.identifier.equals(other.identifier));
     }
 
     /// All but the accounts, which are in their file already.

@@ -87,21 +87,53 @@ class DirectoryTest {
     }
 
     @Test
-    void aDamagedIndexNeverNamesAnotherAccount() throws IOException {
-        Directory.read(file, roster);
+    void damageToAnIndexInUseFailsItsSearchesAndTheNextReadingBuildsItAnew() throws IOException {
+        Directory inUse = Directory.read(file, roster);
         try (var channel = FileChannel.open(index, WRITE)) {
-            for (int at = 0; at < 10_000; at += 56) channel.write(ByteBuffer.wrap(new byte[] {77}), at);
-            Directory damaged = Directory.read(file, roster);
-            int lost = 0;
-            for (int i = 0; i < ROWS; i++) {
-                AccountId found = damaged.accountAt(0, numbered(i));
-                if (found == null) lost++;
-                else assertEquals(i, found.number());
+            channel.write(ByteBuffer.allocate(4096), 8192);
+            for (int at = 0; at < 4000; at += 56) channel.write(ByteBuffer.wrap(new byte[] {77}), at);
+        }
+        int failed = 0;
+        for (int i = 0; i < ROWS; i++) {
+            try {
+                assertEquals(new AccountId(0, i), inUse.accountAt(0, numbered(i)));
+            } catch (UnavailableException _) {
+                failed++;
             }
-            assertNotEquals(0, lost);
+        }
+        assertNotEquals(0, failed);
+
+        Directory rebuilt = Directory.read(file, roster);
+        for (int i = 0; i < ROWS; i++) assertEquals(new AccountId(0, i), rebuilt.accountAt(0, numbered(i)));
+        try (var channel = FileChannel.open(index, WRITE)) {
             channel.truncate(channel.size() - 1);
         }
         assertEquals(new AccountId(1, 7), Directory.read(file, roster).accountWithIban(IBAN));
+    }
+
+    @Test
+    void aReloadInTheMiddleOfAReplacementKeepsTheTable() throws IOException {
+        var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
+        directory.reload(roster);
+        Files.delete(file);
+        assertThrows(Invalid.class, () -> directory.reload(roster));
+        assertEquals(new AccountId(1, 7), directory.under(roster).accountWithIban(IBAN));
+    }
+
+    @Test
+    void aRemovalInAColumnThatIsNotReadIsNeverTakenForASetting() throws IOException {
+        Files.writeString(file, "type,identifier,target,op\niban," + IBAN + "," + second + "-7,Remove\n");
+        assertThrows(Invalid.class, () -> DirectoryFile.open(file, index.resolveSibling("data"), roster));
+    }
+
+    @Test
+    void aChangeCanMendARowThatContradictsTheRoster() throws IOException {
+        String row = "member," + first + "," + second;
+        Files.writeString(file, "type,identifier,target\n" + row + "\n");
+        assertThrows(Invalid.class, () -> Directory.read(file, roster));
+        Files.writeString(
+                file.resolveSibling(Directory.CHANGES), "type,identifier,target,action\n" + row + ",remove\n");
+        assertEquals(0, Directory.read(file, roster).bankWithMemberId(first));
     }
 
     @Test
