@@ -2,6 +2,7 @@ package meridian.client.hold;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,10 @@ public final class HoldBook implements AutoCloseable {
 
     private final Gateway gateway;
     private final Path folder;
+
+    /// Of earlier releases, whose index could lose entries unnoticed.
+    private final Path untrusted;
+
     private final ReentrantLock lock = new ReentrantLock(true);
 
     // Guarded by the lock.
@@ -42,7 +47,9 @@ public final class HoldBook implements AutoCloseable {
     /// @param data the gateway's data folder
     public HoldBook(Gateway gateway, Path data) {
         this.gateway = gateway;
-        this.folder = data.resolve("holds.1-" + gateway.genesis().hash() + "-" + gateway.bank());
+        String owner = gateway.genesis().hash() + "-" + gateway.bank();
+        this.folder = data.resolve("holds.2-" + owner);
+        this.untrusted = data.resolve("holds.1-" + owner);
     }
 
     /// Blocks until the answer is proven, at `minHeight` or above.
@@ -82,7 +89,10 @@ public final class HoldBook implements AutoCloseable {
     private @Nullable HoldFate search(int lineage, int payerBank, UUID id, long asOf, long deadlineNanos)
             throws RocksDBException {
         if (closed) throw new UnavailableException("the gateway has stopped");
-        if (index == null) index = new HoldIndex(folder);
+        if (index == null) {
+            if (Files.exists(untrusted)) destroy(untrusted);
+            index = new HoldIndex(folder);
+        }
         Heights read = index.heightsRead(lineage);
         for (long step = FIRST_STEP; ; step = Math.min(2 * step, asOf)) {
             long missing = read.highestMissing(asOf);
@@ -105,6 +115,10 @@ public final class HoldBook implements AutoCloseable {
     private void discardIndex() {
         if (index != null) index.close();
         index = null;
+        destroy(folder);
+    }
+
+    private static void destroy(Path folder) {
         try (var options = new Options()) {
             RocksDB.destroyDB(folder.toString(), options);
         } catch (RocksDBException e) {

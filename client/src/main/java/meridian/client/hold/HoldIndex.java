@@ -22,11 +22,17 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /// The feed entries about holds, by hold, and the heights at which none is missing. Both change in one write, so a
-/// crash loses work and nothing else.
+/// crash loses work and nothing else. There is no log: RocksDB takes a cut list of its files for a torn write, and
+/// would
+/// replay the newer heights of a log over the entries that it has forgotten.
 ///
 /// Every key begins with a *lineage*, since a restart ceremony may abandon heights that were read before it.
 final class HoldIndex implements AutoCloseable {
     private static final long WRITE_BUFFER_BYTES = 4 << 20;
+
+    static {
+        RocksDB.loadLibrary();
+    }
 
     private final Options options = new Options()
             .setCreateIfMissing(true)
@@ -53,7 +59,7 @@ final class HoldIndex implements AutoCloseable {
     /// @param entries those of the heights that `read` has gained
     void add(int lineage, List<FeedEntry> entries, Heights read) throws RocksDBException {
         try (var batch = new WriteBatch();
-                var unsynced = new WriteOptions()) {
+                var unlogged = new WriteOptions().setDisableWAL(true)) {
             for (FeedEntry entry : entries) {
                 State state = stateAfter(entry.event());
                 if (state == null) continue;
@@ -67,7 +73,7 @@ final class HoldIndex implements AutoCloseable {
                 batch.put(key.toBytes(), value.toBytes());
             }
             batch.put(heightsKey(lineage), read.encoded());
-            db.write(unsynced, batch);
+            db.write(unlogged, batch);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import meridian.client.Feed;
+import meridian.client.store.CutManifests;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -23,6 +24,7 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedEntry.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 class DayIndexTest {
     private static final AccountId ALICE = new AccountId(0, 1);
@@ -100,6 +102,31 @@ class DayIndexTest {
                 while (savedFiles(dir) < 3) Thread.sleep(10);
             });
         }
+    }
+
+    @Test
+    void theTotalsCoverOnlyEntriesThatAreThereWhereverTheListOfFilesIsCut(@TempDir Path dir, @TempDir Path scratch)
+            throws Exception {
+        for (int height = 1; height <= 3; height++) {
+            try (var index = new DayIndex(dir)) {
+                if (height == 1) index.begin(1, 1);
+                if (height == 2) index.add(page(height, credit(height, ALICE, 1), end(height, 1)));
+                else index.add(page(height, credit(height, ALICE, 1)));
+            }
+        }
+        long furthest = 0;
+        for (Path copy : CutManifests.of(dir, scratch)) {
+            try (var index = new DayIndex(copy)) {
+                if (index.openDay() == 0) continue;
+                int kept = entries(index, ALICE, 1).size()
+                        + entries(index, ALICE, 2).size();
+                assertEquals(index.nextHeight() - 1, kept, copy.toString());
+                furthest = Math.max(furthest, kept);
+            } catch (RocksDBException _) {
+                // Noticed, so the index is begun anew.
+            }
+        }
+        assertEquals(3, furthest);
     }
 
     /// One from the beginning, and then one each for the totals and the entries.
