@@ -2,19 +2,18 @@ package meridian.cli.banking;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.URLEncoder;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Download;
@@ -29,15 +28,20 @@ import tools.jackson.databind.JsonNode;
 
 /// Fetches the reports of a closed day from the banks' gateways.
 record DayReports(Cluster cluster, ClusterHttp http, long day) {
-    /// A gateway answers once it has proven the whole day, and gives up by itself when the nodes stop serving it.
-    private static final Duration LONGEST_READ = Duration.ofHours(12);
-
     /// `subject` is a bank, or one of its accounts.
     void printStatement(String subject, String format, @Nullable LocalDate date) throws InterruptedException {
         String bank = subject.split("-", -1)[0];
         String query = "?format=" + URLEncoder.encode(format, UTF_8) + (date == null ? "" : "&date=" + date)
                 + (bank.equals(subject) ? "" : "&account=" + URLEncoder.encode(subject, UTF_8));
-        Download.print(await(bank, start(() -> open(bank, "statement" + query))), "the statement");
+        var hasBegun = new AtomicBoolean();
+        await(
+                bank,
+                hasBegun,
+                start(() -> report(bank, "statement" + query).into(body -> {
+                    hasBegun.set(true);
+                    Download.print(body, "the statement");
+                    return true;
+                })));
     }
 
     /// Each bank proves only its own position, so the sum is checked when all that traded with each other were asked.
@@ -46,16 +50,21 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
     void printPositions(List<String> chosen, boolean byPair) throws InterruptedException {
         List<String> banks =
                 chosen.isEmpty() ? cluster.gateways().stream().map(Entry::bank).toList() : chosen;
-        var asked = banks.stream().map(bank -> start(() -> positionsOf(bank))).toList();
+        var asked = banks.stream()
+                .map(bank -> start(() -> positionsOf(bank, chosen.isEmpty())))
+                .toList();
         var positions = new ArrayList<JsonNode>();
-        for (int i = 0; i < banks.size(); i++) positions.add(await(banks.get(i), asked.get(i)));
+        for (int i = 0; i < banks.size(); i++) {
+            await(banks.get(i), new AtomicBoolean(), asked.get(i)).ifPresent(positions::add);
+        }
+        if (positions.isEmpty()) throw new CommandFailure("every bank of this folder joined after day " + day);
         if (byPair) printPairs(positions);
         else printBanks(positions);
         if (!banks.containsAll(counterparties(positions))) return;
         BigDecimal sum = positions.stream().map(DayReports::net).reduce(BigDecimal.ZERO, BigDecimal::add);
         if (sum.signum() != 0)
             throw new CommandFailure("the positions sum to " + sum.toPlainString() + ", not to zero");
-        Terminal.note("The positions of " + banks.size() + " banks sum to zero");
+        Terminal.note("The positions of " + positions.size() + " banks sum to zero");
     }
 
     private static List<String> counterparties(List<JsonNode> positions) {
@@ -97,16 +106,20 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
         return new BigDecimal(Json.text(flow, "net"));
     }
 
-    private JsonNode positionsOf(String bank) throws IOException, InterruptedException {
-        try (InputStream body = open(bank, "positions")) {
-            return Json.parse(body.readAllBytes());
+    /// @param mayLack whether a bank that joined after the day is left out
+    private Optional<JsonNode> positionsOf(String bank, boolean mayLack) throws InterruptedException {
+        try {
+            return Optional.of(report(bank, "positions").into(body -> Json.parse(body.readAllBytes())));
+        } catch (ClusterHttp.Absent e) {
+            if (mayLack && e.error().equals("unknown_day")) return Optional.empty();
+            throw e;
         }
     }
 
-    private InputStream open(String bank, String report) throws InterruptedException {
-        Entry gateway = cluster.gatewayOf(bank).orElseThrow(() -> new CommandFailure("unknown bank " + bank));
-        return http.open(gateway, ClusterHttp.request(gateway, "/v1/days/" + day + "/" + report, LONGEST_READ))
-                .body();
+    private LongRead report(String bank, String name) {
+        List<Entry> gateways = cluster.gatewaysOf(bank);
+        if (gateways.isEmpty()) throw new CommandFailure("unknown bank " + bank);
+        return new LongRead(http, gateways, "/v1/days/" + day + "/" + name);
     }
 
     private static <T> FutureTask<T> start(Callable<T> request) {
@@ -115,12 +128,12 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
         return task;
     }
 
-    private <T> T await(String bank, FutureTask<T> answer) throws InterruptedException {
+    private <T> T await(String bank, AtomicBoolean hasBegun, FutureTask<T> answer) throws InterruptedException {
         while (true) {
             try {
                 return answer.get(5, TimeUnit.SECONDS);
             } catch (TimeoutException _) {
-                Terminal.note("Waiting for the gateway of " + bank + " to read day " + day);
+                if (!hasBegun.get()) Terminal.note("Waiting for the gateway of " + bank + " to read day " + day);
             } catch (ExecutionException e) {
                 throw new CommandFailure(Causes.describe(e.getCause() == null ? e : e.getCause()), e);
             }

@@ -112,10 +112,18 @@ public final class ClusterHttp implements AutoCloseable {
 
     private static CommandFailure failure(Entry target, int status, byte[] body) {
         String cause = target + " answered " + status + reasonIn(body);
-        if (status == 404) return new Absent(cause);
+        if (status == 404) return new Absent(cause, errorIn(body));
         return status == 202 || status == 408 || status == 429 || status >= 500
                 ? new NotNow(cause)
                 : new CommandFailure(cause);
+    }
+
+    private static String errorIn(byte[] body) {
+        try {
+            return JsonMapper.shared().readTree(body).path("error").asString("");
+        } catch (JacksonException notJson) {
+            return "";
+        }
     }
 
     private static String reasonIn(byte[] body) {
@@ -154,8 +162,16 @@ public final class ClusterHttp implements AutoCloseable {
 
     /// The process serves, and has no such thing.
     public static final class Absent extends CommandFailure {
-        Absent(String cause) {
+        private final String error;
+
+        Absent(String cause, String error) {
             super(cause);
+            this.error = error;
+        }
+
+        /// The server's code, such as `unknown_id`, or empty.
+        public String error() {
+            return error;
         }
     }
 

@@ -163,8 +163,9 @@ public final class BankGateway {
         try (JsonParser json = JSON.createParser(get("/v1/transfers/" + id))) {
             OutcomeJson.read(json, answers::add);
             return Optional.of(answers.getFirst());
-        } catch (ClusterHttp.Absent _) {
-            return Optional.empty();
+        } catch (ClusterHttp.Absent e) {
+            if (e.error().equals("unknown_id")) return Optional.empty();
+            throw e;
         }
     }
 

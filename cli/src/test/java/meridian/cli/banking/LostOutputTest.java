@@ -14,8 +14,11 @@ class LostOutputTest {
     void aFollowerStopsAtThePageThatItCouldNotWriteAndNamesItsHeight(@TempDir Path dir) throws Exception {
         try (var gateways = new ScriptedGateways(dir, request -> {
             int height = Integer.parseInt(request.path().replaceAll(".*from_height=([0-9]+).*", "$1"));
-            String page = "{'as_of': 9, 'next_height': %d, 'entries': [{'height': %d, 'event': 'event%d'}]}";
-            return height > 5 ? new Reply(401, "{}") : new Reply(200, page.formatted(height + 1, height, height));
+            if (height > 5) return new Reply(401, "{}");
+            return new Reply(
+                    200,
+                    "{'as_of': 9, 'next_height': %d, 'entries': [{'height': %d, 'event': 'event%d'}]}"
+                            .formatted(height + 1, height, height));
         })) {
             Ending ending = gateways.run("feed B01 --follow", text -> text.contains("event3"));
 

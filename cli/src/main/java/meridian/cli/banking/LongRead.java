@@ -1,0 +1,81 @@
+package meridian.cli.banking;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import meridian.cli.Causes;
+import meridian.cli.CommandFailure;
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
+
+/// A read that may take hours, from whichever of a bank's gateways serves it. No timeout could tell that from a frozen
+/// gateway, so the gateway is asked for a sign of life meanwhile.
+record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
+    /// A gateway gives up by itself when the nodes stop serving it.
+    private static final Duration LONGEST = Duration.ofHours(12);
+
+    private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+    private static final Duration SILENCE = Duration.ofSeconds(2);
+
+    /// When there is no other gateway to go on to.
+    private static final Duration LAST_SILENCE = Duration.ofSeconds(30);
+
+    interface Consumer<T> {
+        T take(InputStream body) throws IOException;
+    }
+
+    /// The body is passed on once at most, so a failure within it is final.
+    <T> T into(Consumer<T> consumer) throws InterruptedException {
+        for (int i = 0; ; i++) {
+            Entry gateway = gateways.get(i);
+            boolean isLast = i == gateways.size() - 1;
+            InputStream body;
+            try {
+                body = whileAlive(
+                        gateway,
+                        isLast ? LAST_SILENCE : SILENCE,
+                        () -> http.open(gateway, ClusterHttp.request(gateway, path, LONGEST))
+                                .body());
+            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | Silent e) {
+                if (isLast) throw e;
+                continue;
+            }
+            return whileAlive(gateway, LAST_SILENCE, () -> {
+                try (body) {
+                    return consumer.take(body);
+                }
+            });
+        }
+    }
+
+    private <T> T whileAlive(Entry gateway, Duration silence, Callable<T> step) throws InterruptedException {
+        var task = new FutureTask<>(step);
+        Thread.startVirtualThread(task);
+        try {
+            while (true) {
+                try {
+                    return task.get(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException _) {
+                    var sign = http.probe(gateway, "/health/" + gateway.bank(), silence);
+                    if (sign.get().isEmpty() && !task.isDone()) throw new Silent(gateway);
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new CommandFailure(Causes.describe(e), e);
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    private static final class Silent extends CommandFailure {
+        Silent(Entry gateway) {
+            super(gateway + " has stopped answering at " + gateway.url());
+        }
+    }
+}
