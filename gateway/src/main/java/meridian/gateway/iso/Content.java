@@ -25,6 +25,10 @@ final class Content {
     private static final int TYPICAL_CHARS = 1 << 10;
     private static final int BUFFERED_CHARS = 1 << 14;
     private static final int MAX_AMOUNT_CHARS = 40;
+
+    /// As in Unicode's stream-safe format. Normalising takes time by the square of a run's length.
+    private static final int MAX_MARKS_IN_A_ROW = 30;
+
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
     private final MessageDigest digest = Sha256.newDigest();
@@ -90,6 +94,7 @@ final class Content {
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
             if (c < ' ' || c > '~' || (c == ' ' && last == ' ')) {
+                requireShortRunsOfMarks(text);
                 return SPACES.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC))
                         .replaceAll(" ")
                         .strip();
@@ -97,5 +102,25 @@ final class Content {
             last = c;
         }
         return text.strip();
+    }
+
+    private static void requireShortRunsOfMarks(String text) {
+        int run = 0;
+        for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
+            run = isMark(text.codePointAt(i)) ? run + 1 : 0;
+            if (run > MAX_MARKS_IN_A_ROW) {
+                throw Pacs008.malformed(null, "a text has more than " + MAX_MARKS_IN_A_ROW + " accents on one letter");
+            }
+        }
+    }
+
+    /// The two half-width sound marks are letters that become marks.
+    private static boolean isMark(int character) {
+        int type = Character.getType(character);
+        return type == Character.NON_SPACING_MARK
+                || type == Character.COMBINING_SPACING_MARK
+                || type == Character.ENCLOSING_MARK
+                || character == 0xFF9E
+                || character == 0xFF9F;
     }
 }

@@ -119,7 +119,10 @@ public final class Pacs008 {
 
     private static String typeIn(@Nullable String namespace) {
         Matcher type = MESSAGE_TYPE.matcher(Objects.requireNonNullElse(namespace, ""));
-        return type.find() && !type.group().startsWith("head.") ? type.group() : NAME;
+        boolean isMessage = type.find()
+                && !type.group().startsWith("head.")
+                && !type.group().startsWith("nvlp.");
+        return isMessage ? type.group() : NAME;
     }
 
     static Invalid tooMany() {

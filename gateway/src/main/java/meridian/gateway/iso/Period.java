@@ -1,9 +1,9 @@
 package meridian.gateway.iso;
 
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -15,6 +15,8 @@ import meridian.protocol.operation.Operation;
 /// @param isClear false if one of its times has no date or no offset from UTC, or is no time at all
 public record Period(long fromMs, long untilMs, boolean isClear) {
     private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
+    private static final Pattern BEYOND_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
+    private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-])");
     private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, true);
     private static final Period UNCLEAR = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, false);
 
@@ -31,7 +33,7 @@ public record Period(long fromMs, long untilMs, boolean isClear) {
             if (!from.isEmpty()) return new Period(millis(from), untilMs, true);
             if (!date.isEmpty()) return new Period(beginningOf(date, created), untilMs, true);
             return untilMs == ANY.untilMs ? ANY : new Period(ANY.fromMs, untilMs, true);
-        } catch (DateTimeParseException | ArithmeticException _) {
+        } catch (DateTimeException | ArithmeticException _) {
             return UNCLEAR;
         }
     }
@@ -51,7 +53,13 @@ public record Period(long fromMs, long untilMs, boolean isClear) {
         return offset.find() ? Optional.of(ZoneOffset.of(offset.group())) : Optional.empty();
     }
 
+    /// The schema also allows any number of decimals, and 24:00:00 for the end of a day.
     private static long millis(String dateTime) {
-        return OffsetDateTime.parse(dateTime).toInstant().toEpochMilli();
+        String plain = BEYOND_NANOS.matcher(dateTime).replaceFirst("");
+        Matcher endOfDay = END_OF_DAY.matcher(plain);
+        OffsetDateTime time = endOfDay.find()
+                ? OffsetDateTime.parse(endOfDay.replaceFirst("T00:00:00")).plusDays(1)
+                : OffsetDateTime.parse(plain);
+        return time.toInstant().toEpochMilli();
     }
 }

@@ -13,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Currency;
 import java.util.List;
@@ -209,6 +210,37 @@ class Pacs008Test {
     private static void assertRefused(String document, String cause) {
         String said = assertThrows(Invalid.class, () -> ids(document)).explanation();
         assertTrue(said.contains(cause), said);
+    }
+
+    @Test
+    void theStandardsOwnEnvelopeIsRead() {
+        String plain = message("m", transaction("e", "1"));
+        String envelope = """
+                <BizMsgEnvlp xmlns="urn:iso:std:iso:20022:tech:xsd:nvlp.001.001.01">
+                <Hdr><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02"/></Hdr><Doc>%s</Doc></BizMsgEnvlp>
+                """.formatted(plain);
+        assertEquals(ids(plain), ids(envelope));
+    }
+
+    @Test
+    void aRunOfAccentsThatWouldBeSlowToNormaliseIsRefused() {
+        String named = message("m", transaction("e", "1")).replace("<CdtrAcct>", "<Cdtr><Nm>%s</Nm></Cdtr><CdtrAcct>");
+        String most = "a" + "\u0301".repeat(15) + "\u0316".repeat(15);
+        assertEquals(1, ids(named.formatted(most.repeat(3))).size());
+        for (String more : List.of("\u0316", "\uFF9E", Character.toString(0x1D165))) {
+            assertThrows(Invalid.class, () -> ids(named.formatted(most + more)));
+        }
+    }
+
+    @Test
+    void everyTimeThatTheSchemaAllowsIsClear() {
+        assertEquals(
+                Instant.parse("2027-01-05T23:00:00Z").toEpochMilli(),
+                Period.of("", "", "", List.of("2027-01-05T24:00:00+01:00")).untilMs());
+        assertEquals(
+                Instant.parse("2027-01-05T10:00:00.123Z").toEpochMilli(),
+                Period.of("", "", "", List.of("2027-01-05T10:00:00.1234567891Z"))
+                        .untilMs());
     }
 
     private static List<UUID> ids(String document) {
