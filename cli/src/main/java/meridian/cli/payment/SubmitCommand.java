@@ -1,8 +1,10 @@
 package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import meridian.cli.consortium.OwnNodes;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.gateway.iso.Document.Unhandled;
+import meridian.gateway.iso.Translator;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,10 +78,8 @@ public final class SubmitCommand implements Subcommand {
         Cluster cluster = dir.open();
         Roster roster = OwnNodes.bestKnownRoster(cluster);
         Spellings spellings = Spellings.of(cluster.genesis(), roster);
-        TransferXml xml = TransferXml.isXml(file)
-                ? TransferXml.read(file, cluster.genesisFile(), cluster.genesis(), roster)
-                : null;
-        PaymentFile transfers = xml != null ? xml : TransferCsv.read(file, spellings, total != null);
+        PaymentFile transfers = read(cluster, roster, spellings);
+        TransferXml xml = transfers instanceof TransferXml messages ? messages : null;
         requireControlTotals(transfers, spellings);
         if (reportFile != null) {
             if (xml == null || dryRun) throw new CommandFailure("--report needs a pacs.008 file, and no --dry-run");
@@ -105,6 +106,15 @@ public final class SubmitCommand implements Subcommand {
             return 0;
         }
         throw new CommandFailure(summary + (table.isAnyOpen() ? "; submit the file again to finish it" : ""));
+    }
+
+    private PaymentFile read(Cluster cluster, Roster roster, Spellings spellings) throws IOException {
+        if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
+        try (var in = new BufferedInputStream(Files.newInputStream(file))) {
+            if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
+            Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster);
+            return TransferXml.of(TransferXml.parse(file, in), translator, spellings);
+        }
     }
 
     private void requireControlTotals(PaymentFile transfers, Spellings spellings) {

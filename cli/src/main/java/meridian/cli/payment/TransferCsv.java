@@ -1,7 +1,7 @@
 package meridian.cli.payment;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.InputStream;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,9 +32,10 @@ final class TransferCsv {
     }
 
     /// @param hasControlTotal whether the caller will check the sum of the amounts
-    static Transfers read(Path file, Spellings spellings, boolean hasControlTotal) throws IOException {
+    static Transfers read(String name, InputStream in, Spellings spellings, boolean hasControlTotal)
+            throws IOException {
         var reader = new TransferCsv(spellings);
-        CsvInput.read(file, COLUMNS.summing("amount", spellings::balance, hasControlTotal), reader::add);
+        CsvInput.read(name, in, COLUMNS.summing("amount", spellings::balance, hasControlTotal), reader::add);
         reader.transfers.invalidate(reader.groupStart, reader.transfers.size(), "linked_unfinished");
         return reader.transfers;
     }

@@ -3,15 +3,19 @@ package meridian.cli.payment;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.Status;
 
 /// Prints the rows of `submit`, and counts their answers.
 final class TransferTable {
     private final AnswerTable table;
     private final Map<String, Integer> counts = new TreeMap<>();
+    private final Map<Long, BitSet> appliedByHeight = new HashMap<>();
     private final PaymentFile transfers;
     private final boolean isDryRun;
     private boolean isAllCertified = true;
@@ -28,6 +32,7 @@ final class TransferTable {
         String whyInvalid = transfers.whyInvalid(row);
         boolean isInvalid = whyInvalid != null && (isDryRun || given.status() == Status.CANCELLED);
         Answer answer = isInvalid ? Answer.uncertified(Status.INVALID, requireNonNull(whyInvalid)) : given;
+        if (isCopy(answer)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
         Order order = transfers.order(row);
         boolean isValid = isDryRun && answer.status().isOpen();
         if (isValid) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
@@ -35,6 +40,15 @@ final class TransferTable {
         counts.merge(isValid ? AnswerTable.VALID : answer.describe(), 1, Integer::sum);
         isAllCertified &= answer.status().isCertified();
         isAnyOpen |= answer.status().isOpen();
+    }
+
+    /// The gateway replays a row that the file has twice, but the money moved only once.
+    private boolean isCopy(Answer answer) {
+        if (!answer.isApplied()) return false;
+        BitSet indexes = appliedByHeight.computeIfAbsent(answer.height(), _ -> new BitSet());
+        boolean isCopy = indexes.get(answer.index());
+        indexes.set(answer.index());
+        return isCopy;
     }
 
     boolean isAllCertified() {

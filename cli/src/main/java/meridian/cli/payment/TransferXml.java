@@ -1,10 +1,10 @@
 package meridian.cli.payment;
 
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -85,27 +85,33 @@ final class TransferXml implements PaymentFile {
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
-    static boolean isXml(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) return false;
-        try (InputStream in = Files.newInputStream(file)) {
-            for (byte next : in.readNBytes(SNIFFED_BYTES)) {
-                if (next > ' ') return next == '<';
-            }
-            return false;
+    /// They are left to be read again, since a pipe cannot be opened twice.
+    static boolean isXml(BufferedInputStream in) throws IOException {
+        in.mark(SNIFFED_BYTES);
+        byte[] first = in.readNBytes(SNIFFED_BYTES);
+        in.reset();
+        for (byte next : first) {
+            if (next > ' ') return next == '<';
         }
+        return false;
     }
 
     /// Identifiers are looked up in the directory beside the genesis.
-    static TransferXml read(Path file, Path genesisFile, Genesis genesis, Roster roster) throws IOException {
+    static Translator translator(Path genesisFile, Genesis genesis, Roster roster) {
         var directory = Directory.read(genesisFile.resolveSibling(Directory.NAME), roster);
-        var translator = new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
-        try (InputStream in = Files.newInputStream(file)) {
-            Document document = Pacs008.read(in, MAX_TRANSACTIONS);
-            return new TransferXml(
-                    document.unhandled(), translator.translate(document.messages()), Spellings.of(genesis, roster));
+        return new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
+    }
+
+    static Document parse(Path file, InputStream in) {
+        try {
+            return Pacs008.read(in, MAX_TRANSACTIONS);
         } catch (Invalid refusal) {
             throw new CommandFailure(file + ": " + refusal.explanation());
         }
+    }
+
+    static TransferXml of(Document document, Translator translator, Spellings spellings) {
+        return new TransferXml(document.unhandled(), translator.translate(document.messages()), spellings);
     }
 
     List<Payment> payments() {

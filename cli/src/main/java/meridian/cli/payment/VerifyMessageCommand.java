@@ -2,6 +2,8 @@ package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -10,19 +12,19 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Message.Party;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Translator;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
-import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verified;
 import meridian.protocol.roster.Roster;
 import meridian.server.process.SettingsFile;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,18 +59,25 @@ public final class VerifyMessageCommand implements Subcommand {
                 || receipt.value().outcome() != Outcome.APPLIED) {
             throw new CommandFailure("no payment was made: " + receipt.statement());
         }
-        Payment payment = sealedBy(
-                transfer, TransferXml.read(file, genesisFile, genesis, roster).payments());
+        Translator translator = TransferXml.translator(genesisFile, genesis, roster);
+        Payment payment;
+        try (InputStream in = Files.newInputStream(file)) {
+            payment = sealedBy(
+                    transfer, translator.translate(TransferXml.parse(file, in).messages()));
+        }
         // The payer's bank made the seal, and could have put it on any transfer.
         Instruction read = payment.instruction();
+        Party debtor = payment.transaction().debtor();
+        Party creditor = payment.transaction().creditor();
         if (read.amount() != transfer.amount()
-                || differ(read.from(), transfer.from())
-                || differ(read.to(), transfer.to())) {
-            throw new CommandFailure("the message has another amount or other accounts: " + receipt.statement());
+                || translator.contradicts(debtor, transfer.from())
+                || translator.contradicts(creditor, transfer.to())) {
+            throw new CommandFailure("the message has another amount or other accounts, by the directory as it is now: "
+                    + receipt.statement());
         }
         Terminal.out().println("transaction " + read.id() + " is as the payer's bank sent it: " + receipt.statement());
-        if (read.from() == null) noteUnlisted(payment.transaction().debtor().describe());
-        if (read.to() == null) noteUnlisted(payment.transaction().creditor().describe());
+        if (translator.namedAlone(debtor, transfer.from().bank()) == null) noteUnlisted(debtor.describe());
+        if (translator.namedAlone(creditor, transfer.to().bank()) == null) noteUnlisted(creditor.describe());
         return 0;
     }
 
@@ -95,10 +104,6 @@ public final class VerifyMessageCommand implements Subcommand {
                         payment.instruction().content()))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("this is not the transaction that was paid, or not its salt"));
-    }
-
-    private static boolean differ(@Nullable AccountId read, AccountId paid) {
-        return read != null && !read.equals(paid);
     }
 
     private static void noteUnlisted(String party) {

@@ -1,12 +1,12 @@
 package meridian.cli.payment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -14,15 +14,11 @@ import meridian.cli.csv.Spellings;
 import meridian.gateway.json.OrderForm;
 import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TransferCsvTest {
     private static final UUID ID = new UUID(1, 2);
-
-    @TempDir
-    Path dir;
 
     @Test
     void everyFieldOfATransferOverHttpIsAColumn() throws IOException {
@@ -69,6 +65,6 @@ class TransferCsvTest {
     private Transfers read(String rows) throws IOException {
         String text = String.join(",", OrderForm.TRANSFER.fields()) + ("/" + rows).replace("/", "\n" + ID + ",") + "\n";
         var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
-        return TransferCsv.read(Files.writeString(dir.resolve("pay.csv"), text), spellings, false);
+        return TransferCsv.read("pay.csv", new ByteArrayInputStream(text.getBytes(UTF_8)), spellings, false);
     }
 }

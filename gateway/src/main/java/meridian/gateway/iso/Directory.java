@@ -96,6 +96,10 @@ public final class Directory {
                 : null;
     }
 
+    int bankCount() {
+        return roster.banks().size();
+    }
+
     /// How many identifiers the main file gives.
     public long size() {
         return rows.count();

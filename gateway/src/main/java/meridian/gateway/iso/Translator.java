@@ -2,7 +2,9 @@ package meridian.gateway.iso;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.gateway.iso.Message.Party;
 import meridian.gateway.iso.Message.Transaction;
 import meridian.protocol.operation.AccountId;
@@ -69,19 +71,42 @@ public record Translator(Directory directory, String currency, int decimals, lon
         }
     }
 
-    private int bankOf(Party party) {
-        int[] named = {
+    private int[] banksNamedBy(Party party) {
+        return new int[] {
             directory.bankWithBic(party.bic()),
             directory.bankWithMemberId(party.memberId()),
             directory.bankWithMemberId(party.otherAgent())
         };
+    }
+
+    private int bankOf(Party party) {
         int bank = UNKNOWN;
-        for (int candidate : named) {
+        for (int candidate : banksNamedBy(party)) {
             if (candidate < 0) continue;
             if (bank >= 0 && bank != candidate) return UNKNOWN;
             bank = candidate;
         }
         return bank;
+    }
+
+    /// Whether any of a party's identifiers, taken by itself, stands for another bank or account than this. So a
+    /// sender cannot hide a known account behind an agent that is unknown.
+    public boolean contradicts(Party party, AccountId account) {
+        int[] banks =
+                Arrays.stream(banksNamedBy(party)).filter(bank -> bank >= 0).toArray();
+        if (Arrays.stream(banks).anyMatch(bank -> bank != account.bank())) return true;
+        AccountId named = namedAlone(party, account.bank());
+        if (named != null) return !named.equals(account);
+        // With no known agent, a bank's own number could be that of any bank.
+        return banks.length == 0
+                && IntStream.range(0, directory.bankCount())
+                        .anyMatch(bank -> directory.accountAt(bank, party.otherAccount()) != null);
+    }
+
+    /// What a party's account stands for if it is at this bank, whatever its agent says. Null if it is not listed.
+    public @Nullable AccountId namedAlone(Party party, int bank) {
+        AccountId named = otherAccount(party.otherAccount(), bank);
+        return named != null ? named : directory.accountWithIban(party.account());
     }
 
     private @Nullable AccountId accountOf(Party party, int bank) {

@@ -3,18 +3,16 @@ package meridian.cli.payment;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.ByteArrayInputStream;
 import meridian.cli.csv.Spellings;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.wire.MalformedException;
 import meridian.testkit.fuzz.Fuzzer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class TransferCsvFuzzTest {
     @Test
-    void everyAmountThatIsTakenIsOneThatTheLedgerCanHold(@TempDir Path folder) {
+    void everyAmountThatIsTakenIsOneThatTheLedgerCanHold() {
         var spellings = Spellings.of(CONSORTIUM.genesis());
         String id = "3f2c1a9e-7b4d-4c6a-9e1f-0a1b2c3d4e5f";
         var samples = Fuzzer.bytes(
@@ -22,7 +20,7 @@ class TransferCsvFuzzTest {
                 "Amount\tID\tFrom\tTo\r\n12,5\t" + id + "\tB01-1\tB09-2\r\n");
 
         Fuzzer.text(samples, MalformedException.class, input -> {
-            Transfers transfers = TransferCsv.read(Files.write(folder.resolve("pay.csv"), input), spellings, false);
+            Transfers transfers = TransferCsv.read("pay.csv", new ByteArrayInputStream(input), spellings, false);
             for (int row = 0; row < transfers.size(); row++) {
                 String amount = transfers.order(row).amount();
                 assertDoesNotThrow(() -> Amount.parse(amount, 2));

@@ -1,15 +1,18 @@
 package meridian.testkit.live;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.util.UUID.randomUUID;
-import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
 
 /// The id that a user holds is the one that pays. Each test has accounts of its own, on one running ledger.
 class HeldIdsTest {
@@ -66,5 +69,31 @@ class HeldIdsTest {
                         .lines()
                         .count());
         cluster.run("cancel B01", next).failedWith("too late");
+    }
+
+    @Test
+    void aRowThatAFileHasTwiceIsAppliedOnce(@TempDir Path dir) throws Exception {
+        String row = randomUUID() + ",B01-3,B02-3,1.00\n";
+        var result =
+                cluster.run("submit", Files.writeString(dir.resolve("twice.csv"), "id,from,to,amount\n" + row + row));
+        result.failedWith("1 applied, 1 conflict");
+    }
+
+    @Test
+    void aMessageIsReadFromAPipeAndAFileWithAnAccentUnderCron(@TempDir Path dir) throws Exception {
+        Files.writeString(dir.resolve("plain"), pacs008("cron", transaction(randomUUID(), "B01-4", "B02-4", "1")));
+        String script = """
+                name=$'\\xc3\\x9cberweisung.xml'
+                cp plain "$name" && trap 'rm "$name"' EXIT
+                LC_ALL=C "$0" submit "$name" --dir "$1" && cat plain | "$0" submit /dev/stdin --dir "$1"
+                """;
+        String launcher = Path.of("..", "meridian").toAbsolutePath().toString();
+        Process shell = new ProcessBuilder(
+                        "bash", "-c", script, launcher, cluster.files().dir().toString())
+                .directory(dir.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String said = new String(shell.getInputStream().readAllBytes(), UTF_8);
+        assertEquals(0, shell.waitFor(), said);
     }
 }
