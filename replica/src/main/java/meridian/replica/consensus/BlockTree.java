@@ -27,6 +27,7 @@ public final class BlockTree {
     /// A node that is further behind than this leaves the blocks to its catch-up.
     static final int MAX_DEPTH = 512;
 
+    private static final int LARGEST_BLOCK_BYTES = Limits.BLOCK_BYTES + Limits.BLOCK_ACTS * Limits.ACT_BYTES;
     private static final int FEW_BLOCKS = 8;
     private static final int KEPT_BELOW_CERTIFIED = 48;
     /// Batches are sought for this many blocks from the first that lacks one.
@@ -249,6 +250,11 @@ public final class BlockTree {
             if (link.block != null) found.add(link.block);
         }
         return found;
+    }
+
+    /// Whether any block on top of this one is within the bytes that a voter backs without a certificate.
+    public boolean hasRoomAbove(Hash tip) {
+        return uncertifiedBytes(tip) + LARGEST_BLOCK_BYTES <= Limits.UNCERTIFIED_BYTES;
     }
 
     public long uncertifiedBytes(Hash tip) {

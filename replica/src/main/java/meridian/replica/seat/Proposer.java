@@ -116,11 +116,10 @@ final class Proposer {
         long budgetBytes = pace.budgetBytes(inFlight);
         gate.sendAhead(node.batches(), heads, node.load().isCongested(nowNanos), nowNanos)
                 .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
-        List<Batch> batches = select(heads, inFlight, nowNanos);
-        List<Bytes> acts = Waste.affordable(
-                node.acts().waiting().stream().map(ActPool.Waiting::act).toList(),
-                path.acts(),
-                node.turns().spareBytes(seat.peer(seat.index())));
+        // A liar can leave a lock with no room above it, and voters then back only empty blocks.
+        boolean hasRoom = tree.hasRoomAbove(path.block());
+        List<Batch> batches = hasRoom ? select(heads, inFlight, nowNanos) : List.of();
+        List<Bytes> acts = hasRoom ? affordableActs(path) : List.of();
         boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);
         if (batches.isEmpty() && acts.isEmpty() && !due) {
             isIdle = budgetBytes > 0;
@@ -154,6 +153,13 @@ final class Proposer {
         var start = ChainEnd.ofEpoch(end.roster().committee(), end.commit().block());
         long timeMillis = Math.max(end.commit().timeMillis(), timeToStampMillis());
         return start.childBlock(timeMillis, batches, List.of(), start.proposer(), null);
+    }
+
+    private List<Bytes> affordableActs(Path base) {
+        return Waste.affordable(
+                node.acts().waiting().stream().map(ActPool.Waiting::act).toList(),
+                base.acts(),
+                node.turns().spareBytes(seat.peer(seat.index())));
     }
 
     private List<Batch> select(Heads heads, InFlight inFlight, long nowNanos) {
