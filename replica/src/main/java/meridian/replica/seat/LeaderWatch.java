@@ -195,6 +195,8 @@ final class LeaderWatch {
         int proposer = block.descent().proposer();
         boolean pads = node.turns()
                 .led(seat.peer(proposer), wasteBytes, seat.committee().faults());
+        // A liar can end the view before its padding is final, and no doubt is then raised against it.
+        if (pads) node.health().demote(seat.peer(proposer), seat.now());
         if (block.view() != view) return;
         wasReady |= proposer == timed;
         if (!pads) return;
