@@ -24,7 +24,8 @@ public sealed interface Act extends Writable {
                 .with(2, NewVotingKey.class, NewVotingKey::read)
                 .with(3, Conviction.class, in -> new Conviction(PublicKey.read(in), Misbehaviour.read(in)))
                 .with(4, Governance.class, Governance::read)
-                .with(5, Restart.class, in -> new Restart(in.list(Committee.MAX_SIZE, Restart.Seat::read)));
+                .with(5, Restart.class, in -> new Restart(in.list(Committee.MAX_SIZE, Restart.Seat::read)))
+                .with(6, DatedVotingKey.class, DatedVotingKey::read);
 
         private Encoding() {}
     }
@@ -53,13 +54,43 @@ public sealed interface Act extends Writable {
         }
     }
 
-    /// A fenced node's fresh voting key, signed by its identity key. For a member it ends the epoch.
+    /// A fenced node's fresh voting key, signed by its identity key. For a member it ends the epoch. It grows old as an
+    /// [Attestation] does, since the node may find its old record again, and lose the fresh key.
+    record DatedVotingKey(Dated dated, Signature signature) implements Act {
+        /// The request, and the last block that the node had executed.
+        public record Dated(NewVotingKey.Request request, Moment executed) implements Signable {
+            @Override
+            public String purpose() {
+                return "new-voting-key/2";
+            }
+
+            @Override
+            public void write(Writer out) {
+                out.put(request).put(executed);
+            }
+        }
+
+        static DatedVotingKey read(Reader in) {
+            return new DatedVotingKey(new Dated(NewVotingKey.Request.read(in), Moment.read(in)), Signature.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(dated).put(signature);
+        }
+    }
+
+    /// The same without a date, as the blocks of earlier releases hold it. No honest node signs one.
     record NewVotingKey(Request request, Signature signature) implements Act {
         /// Naming the key that it replaces keeps it from being replayed.
         public record Request(String node, PublicKey replaced, ProvenKey fresh) implements Signable {
             @Override
             public String purpose() {
                 return "new-voting-key/1";
+            }
+
+            static Request read(Reader in) {
+                return new Request(Names.read(in), PublicKey.read(in), ProvenKey.read(in));
             }
 
             @Override
@@ -69,8 +100,7 @@ public sealed interface Act extends Writable {
         }
 
         static NewVotingKey read(Reader in) {
-            return new NewVotingKey(
-                    new Request(Names.read(in), PublicKey.read(in), ProvenKey.read(in)), Signature.read(in));
+            return new NewVotingKey(Request.read(in), Signature.read(in));
         }
 
         @Override

@@ -266,7 +266,8 @@ public final class Membership implements Part {
         if (fresh == null || replaced == null || fresh.equals(replaced)) return;
         var request = new Act.NewVotingKey.Request(
                 self, replaced, new ProvenKey(fresh, keys.provePossession(new ProvenKey.Claim(self))));
-        offer(new Act.NewVotingKey(request, domain.sign(identity, request)).toBytes(), now.roster());
+        var dated = new Act.DatedVotingKey.Dated(request, now.executed());
+        offer(new Act.DatedVotingKey(dated, domain.sign(identity, dated)).toBytes(), now.roster());
     }
 
     private void offer(Bytes act, Roster roster) {

@@ -146,7 +146,8 @@ public final class MembershipState implements Writable {
     private static Enactment.Deed judged(Draft draft, Bytes act) {
         return switch (Act.fromBytes(act)) {
             case Act.Swap swap -> SeatRules.swap(draft, swap);
-            case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key);
+            case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());
+            case Act.DatedVotingKey key -> SeatRules.datedVotingKey(draft, key);
             case Act.Conviction conviction -> SeatRules.convict(draft, conviction);
             case Act.Governance governance -> GovernanceRules.govern(draft, governance);
             case Act.Restart restart -> SeatRules.restart(draft, restart);

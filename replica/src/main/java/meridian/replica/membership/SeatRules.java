@@ -13,6 +13,8 @@ import meridian.protocol.act.Enactment;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameter;
@@ -52,8 +54,15 @@ final class SeatRules {
         return new Enactment.Swapped(leaving.name(), joining.name(), complaint);
     }
 
-    static Enactment.Deed newVotingKey(Draft draft, Act.NewVotingKey act) {
-        var request = act.request();
+    static Enactment.Deed datedVotingKey(Draft draft, Act.DatedVotingKey act) {
+        long ageTicks = draft.now.ticks() - act.dated().executed().ticks();
+        require(ageTicks <= Attestation.FRESH_TICKS, "the request for a new key is stale");
+        return newVotingKey(draft, act.dated().request(), act.dated(), act.signature());
+    }
+
+    /// @param signed the request, with its date if it has one
+    static Enactment.Deed newVotingKey(
+            Draft draft, Act.NewVotingKey.Request request, Signable signed, Signature signature) {
         Node node = draft.roster.requireNode(request.node());
         require(request.replaced().equals(node.votingKey()), "the key that it replaces is not in force");
         require(!request.replaced().equals(request.fresh().key()), "the key is not new");
@@ -67,9 +76,7 @@ final class SeatRules {
             draft.chargeEpochTo(bank);
         }
         draft.spend("voting keys of " + node.name(), KEY_BURST, KEY_REFILL_TICKS);
-        require(
-                draft.domain.verify(node.identityKey(), request, act.signature()),
-                "it is not signed by " + node.name());
+        require(draft.domain.verify(node.identityKey(), signed, signature), "it is not signed by " + node.name());
         PublicKey fresh = request.fresh().verified(node.name(), draft.domain);
         if (draft.roster.isSeated(node.name())) draft.reseat(node.name(), node.withVotingKey(fresh));
         else draft.roster = draft.roster.with(node.withVotingKey(fresh));

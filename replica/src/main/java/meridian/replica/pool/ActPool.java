@@ -36,6 +36,11 @@ public final class ActPool {
         acts.forEach(waiting::remove);
     }
 
+    /// The sender is gone, and may come back wanting something else.
+    public void forget(Peer sender) {
+        waiting.values().removeIf(each -> each.sender().equals(sender));
+    }
+
     public void clear() {
         waiting.clear();
     }

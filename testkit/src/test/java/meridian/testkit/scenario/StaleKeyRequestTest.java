@@ -1,0 +1,77 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Hands;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// A member of a bare quorum starts once without its volume, and asks for a new key that nobody can order. It then
+/// returns with its whole disk.
+class StaleKeyRequestTest {
+    private final List<OfferAct> requests = new ArrayList<>();
+
+    @ParameterizedTest(name = "{0} members, back after {1} ms")
+    @CsvSource({"4, 15000", "7, 15000", "4, 0"})
+    void aMemberThatReturnsWithItsDiskKeepsItsKey(int size, int awayMillis) {
+        Consortium consortium = Simulation.withSeed(1).cores(size).banks(2).start();
+
+        SimNode member = missItsVolumeOnce(consortium, awayMillis);
+
+        consortium.runFor(ofSeconds(3));
+        assertTrue(member.holdsKeyInForce(), "it lost its key");
+        consortium.within(Plots.PROMISED).awaitService();
+    }
+
+    @Test
+    void nobodyCanUseTheRequestLater() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        SimNode member = missItsVolumeOnce(consortium, 5000);
+        consortium.runFor(ofSeconds(3));
+        long epoch = consortium.committee().epoch();
+
+        consortium.members().get(1).corrupt(new Adversary() {
+            @Override
+            public void start(Hands hands) {
+                List.copyOf(requests).forEach(request -> Plots.tellMembers(request, hands));
+            }
+        });
+
+        consortium.runFor(ofSeconds(3));
+        assertEquals(epoch, consortium.committee().epoch());
+        assertTrue(member.holdsKeyInForce(), "it lost its key");
+    }
+
+    private SimNode missItsVolumeOnce(Consortium consortium, int awayMillis) {
+        List<SimNode> members = consortium.members();
+        members.reversed().subList(0, consortium.committee().faults()).forEach(SimNode::kill);
+        consortium.runFor(ofSeconds(1));
+        SimNode member = members.getFirst();
+        consortium.network().alter(envelope -> {
+            if (envelope.isFrom(member) && envelope.message() instanceof OfferAct offer) requests.add(offer);
+            return List.of(envelope.message());
+        });
+        member.kill();
+        var volume = member.disk().copy();
+        member.wipe();
+        member.start();
+        consortium.await("it asks for a new key", () -> !requests.isEmpty());
+        consortium.runFor(ofMillis(100));
+        member.kill();
+        member.restore(volume);
+        consortium.runFor(ofMillis(awayMillis));
+        member.start();
+        return member;
+    }
+}
