@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -12,14 +14,19 @@ import meridian.protocol.flow.Mailbox;
 import meridian.protocol.message.ClientMessage.Inquiry;
 import meridian.protocol.message.ClientMessage.Lacking;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.CommitCertified;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
+import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.ConsensusMessage.RestartAnswer;
+import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.Writable;
 import meridian.replica.flow.LogShares;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Pooled;
@@ -103,12 +110,23 @@ final class Intake {
     static int weightOf(ConsensusMessage message) {
         return switch (message) {
             case RelayedBatch(var batch) -> Math.max(batch.sizeBytes(), VOTE_WEIGHT_BYTES / 4);
-            case Proposal proposal -> VOTE_WEIGHT_BYTES + proposal.header().listBytes();
-            case FoundBlock found -> VOTE_WEIGHT_BYTES + found.header().listBytes();
+            case Proposal proposal -> weightOf(proposal.header());
+            case FoundBlock found -> weightOf(found.header());
             case WantBatches want -> VOTE_WEIGHT_BYTES + want.batches().size() * Hash.BYTES;
             case OfferAct(var act) -> VOTE_WEIGHT_BYTES + act.array().length;
+            case Nullified _, ViewEnded _, CommitCertified _, RestartAnswer _ -> VOTE_WEIGHT_BYTES + heapOf(message);
             default -> VOTE_WEIGHT_BYTES;
         };
+    }
+
+    private static int weightOf(BlockHeader header) {
+        Opening opening = header.version() == 1 ? null : header.descent().opening();
+        return VOTE_WEIGHT_BYTES + header.listBytes() + (opening == null ? 0 : heapOf(opening));
+    }
+
+    /// Signatures and hashes take about twice as much on the heap as on the wire.
+    private static int heapOf(Writable value) {
+        return 2 * value.encoded().length;
     }
 
     private long shareOf(Peer.Node peer) {

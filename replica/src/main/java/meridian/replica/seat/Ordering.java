@@ -2,6 +2,7 @@ package meridian.replica.seat;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
+import meridian.protocol.message.ConsensusMessage.RestartQuery;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
@@ -40,6 +42,7 @@ import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import meridian.replica.signing.Fence;
 import meridian.replica.signing.Journal;
+import meridian.replica.signing.Sightings;
 import meridian.replica.signing.SigningGuard;
 import meridian.replica.storage.Annals;
 import meridian.replica.timing.Span;
@@ -50,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 public final class Ordering implements Part {
     private static final System.Logger LOG = System.getLogger(Ordering.class.getName());
     private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(100);
+    private static final Comparator<Commit> AGE =
+            Comparator.comparingLong(Commit::epoch).thenComparingLong(Commit::height);
 
     private final Platform platform;
     private final Loop loop;
@@ -93,13 +98,14 @@ public final class Ordering implements Part {
         var forgeries = new ForgeryCounter(domain.scheme());
         countingDomain = new SigningDomain(domain.ledger(), forgeries);
         journal = new Journal(platform, domain.scheme(), settings.journalSegmentBytes(), annals);
-        fence = new Fence(platform, loop, domain, self, journal, settings.timing(), this::reconsiderSeat);
+        var sightings = new Sightings();
+        fence = new Fence(platform, loop, domain, self, journal, sightings, settings.timing(), this::reconsiderSeat);
         var arrivals = new Arrivals(loop, settings.timing(), this::admitChecked, () -> loop.post(this::advance));
         node = NodeState.of(settings.timing(), arrivals);
         batches = node.batches();
         checks = new BatchChecks(platform, domain, arrivals);
         intake = new Intake(loop, batches, node.shares(), checks, this::handle);
-        router = new Router(platform.network(), execution, forgeries, intake::mute);
+        router = new Router(platform.network(), execution, sightings, forgeries, intake::mute);
         feed = new ResultFeed(platform.loop("results"), platform.network(), node.stopwatch());
         actDesk = new ActDesk(loop, platform.loop("acts"), node.acts(), execution);
         presentedDesk = new PresentedDesk(platform.loop("acts"), domain);
@@ -139,6 +145,7 @@ public final class Ordering implements Part {
         if (!(peer instanceof Peer.Node member)) return;
         intake.afterMessagesOf(member, () -> {
             node.health().disconnected(member);
+            node.acts().forget(member);
             if (service != null) service.judgeLeader();
         });
     }
@@ -149,6 +156,7 @@ public final class Ordering implements Part {
             succession.needsLog(next.height());
             journal.restored(next.commit().block());
             follow(next);
+            if (certificate != null) fence.notice(certificate.signed());
             showLastCommit();
             if (service != null
                     && service.seat().epoch() == next.roster().committee().epoch()) service.restored(next);
@@ -182,7 +190,8 @@ public final class Ordering implements Part {
     /// A valid certificate.
     public void certified(Certificate<Commit> next) {
         loop.post(() -> {
-            certificate = next;
+            if (certificate == null || AGE.compare(next.statement(), certificate.statement()) >= 0) certificate = next;
+            fence.notice(next.signed());
             router.certified(next.statement());
             if (service != null) service.certified(next);
             if (succession.learn(next)) reconsiderSeat();
@@ -267,7 +276,11 @@ public final class Ordering implements Part {
             }
             case OfferAct(var act) when service != null -> actDesk.offer(from, act);
             case RestartAnswer answer -> fence.answered(from, answer);
-            default -> router.route(from, message, arrivedNanos);
+            case RestartQuery query -> fence.asked(from, query, router.certifiedEpoch(), certificate);
+            default -> {
+                fence.notice(message.statements());
+                router.route(from, message, arrivedNanos);
+            }
         }
     }
 
@@ -363,8 +376,6 @@ public final class Ordering implements Part {
         if (handover != null) guard.holdHandover(handover);
         succession.needsLog(committee.firstHeight() - 1);
         LOG.log(Level.INFO, "takes seat " + index + " of epoch " + committee.epoch() + " at height " + from.height());
-        router.sightings().saw(committee, guard.lock());
-        router.sightings().saw(committee, certificate);
         var ending = new EpochService.Ending(this::proposeAhead, this::certified);
         var next = new EpochService(seat, guard, node, execution, feed, from, ending);
         service = next;

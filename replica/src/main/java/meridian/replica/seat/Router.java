@@ -14,8 +14,6 @@ import meridian.protocol.message.ConsensusMessage.EarlyCertified;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.message.ConsensusMessage.RestartAnswer;
-import meridian.protocol.message.ConsensusMessage.RestartQuery;
 import meridian.protocol.message.ConsensusMessage.ViewEnded;
 import meridian.protocol.message.ConsensusMessage.VoteCertified;
 import meridian.protocol.message.ConsensusMessage.Voted;
@@ -26,33 +24,40 @@ import meridian.replica.signing.Sightings;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts members' messages by epoch. Those of the service go to it, and those of an epoch that this node is about to
-/// enter wait for it. It also does what every node owes the others, with a seat or without: it shows a restarted node
-/// what that node has signed, and tells one in an old epoch that it is behind.
+/// enter wait for it. It also does what every node owes the others, with a seat or without: it notes what each has
+/// signed, and tells one in an old epoch that it is behind.
 final class Router {
     private static final int MAX_EARLY_BYTES_PER_PEER = 2 << 20;
 
-    private record Early(ConsensusMessage message, long arrivedNanos) {}
+    private record Early(ConsensusMessage message, long arrivedNanos, int weight) {}
 
     private final Network network;
     private final Execution execution;
     private final ForgeryCounter forgeries;
     private final Consumer<Peer.Node> mute;
-    private final Sightings sightings = new Sightings();
+    private final Sightings sightings;
     private final Map<Peer.Node, Deque<Early>> early = new LinkedHashMap<>();
     private @Nullable EpochService service;
     private long certifiedEpoch;
     private long certifiedHeight;
 
     /// @param mute hears of each sender whose message held a false signature
-    Router(Network network, Execution execution, ForgeryCounter forgeries, Consumer<Peer.Node> mute) {
+    Router(
+            Network network,
+            Execution execution,
+            Sightings sightings,
+            ForgeryCounter forgeries,
+            Consumer<Peer.Node> mute) {
+        this.sightings = sightings;
         this.forgeries = forgeries;
         this.mute = mute;
         this.network = network;
         this.execution = execution;
     }
 
-    Sightings sightings() {
-        return sightings;
+    /// The newest epoch that this node has seen certified, or opened.
+    long certifiedEpoch() {
+        return certifiedEpoch;
     }
 
     void certified(Commit commit) {
@@ -72,14 +77,11 @@ final class Router {
         Signed<?> own = signedBySender(message);
         if (own != null) sightings.saw(from, own);
         if (message instanceof Heartbeat heartbeat) compareEpochs(from, heartbeat);
-        if (message instanceof RestartQuery(long nonce)) {
-            network.send(from, new RestartAnswer(nonce, certifiedEpoch, sightings.of(from)));
-            return;
-        }
         long servedEpoch = service == null ? 0 : service.seat().epoch();
         long epoch = epochOf(message).orElse(servedEpoch);
         if (service != null && epoch == servedEpoch) deliver(service, from, message, arrivedNanos);
-        else if (epoch > servedEpoch && !(message instanceof Heartbeat)) hold(from, new Early(message, arrivedNanos));
+        else if (epoch > servedEpoch && !(message instanceof Heartbeat))
+            hold(from, new Early(message, arrivedNanos, Intake.weightOf(message)));
     }
 
     private void deliver(EpochService to, Peer.Node from, ConsensusMessage message, long arrivedNanos) {
@@ -103,8 +105,7 @@ final class Router {
     private void hold(Peer.Node from, Early message) {
         Deque<Early> held = early.computeIfAbsent(from, _ -> new ArrayDeque<>());
         held.add(message);
-        while (held.stream().mapToInt(kept -> Intake.weightOf(kept.message())).sum() > MAX_EARLY_BYTES_PER_PEER)
-            held.removeFirst();
+        while (held.stream().mapToInt(Early::weight).sum() > MAX_EARLY_BYTES_PER_PEER) held.removeFirst();
     }
 
     private static @Nullable Signed<?> signedBySender(ConsensusMessage message) {

@@ -9,9 +9,13 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
+import meridian.protocol.message.ConsensusMessage.RestartQuery;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
 import meridian.replica.port.Platform;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
@@ -24,12 +28,14 @@ public final class Fence {
     private static final System.Logger LOG = System.getLogger(Fence.class.getName());
 
     private static final long RECENT_MILLIS = 5000;
+    private static final Duration KEEPING_INTERVAL = Duration.ofMillis(250);
 
     private final Platform platform;
     private final Loop loop;
     private final SigningDomain domain;
     private final String self;
     private final Journal journal;
+    private final Sightings sightings;
     private final Timing timing;
     private final Runnable changed;
     private final long startedMillis;
@@ -49,9 +55,11 @@ public final class Fence {
             SigningDomain domain,
             String self,
             Journal journal,
+            Sightings sightings,
             Timing timing,
             Runnable changed) {
         this.timing = timing;
+        this.sightings = sightings;
         this.platform = platform;
         this.loop = loop;
         this.domain = domain;
@@ -64,12 +72,18 @@ public final class Fence {
     public void start() {
         journal.open(this::opened);
         loop.every(Duration.ofNanos(timing.nanos(Span.RESEND_INTERVAL)), this::tick);
+        loop.every(KEEPING_INTERVAL, this::keepSightings);
+    }
+
+    private void keepSightings() {
+        if (guard != null && roster != null) journal.keepSightings(sightings.ofVoters(roster));
     }
 
     private void opened(Journal.Opened record) {
         loop.post(() -> {
             guard = new SigningGuard(domain, journal, record);
             journaled = record.blocks();
+            sightings.recall(record.sightings);
             check = null;
             tick();
         });
@@ -127,6 +141,32 @@ public final class Fence {
         tick();
     }
 
+    /// Shows a restarted node what it has signed. Silence clears nobody, so there is no answer until this node has read
+    /// its own signing record and block log.
+    ///
+    /// @param epoch the newest that this node knows of
+    /// @param newest the highest certificate that it holds
+    public void asked(Peer.Node from, RestartQuery query, long epoch, @Nullable Certificate<Commit> newest) {
+        if (guard == null || roster == null) return;
+        sightings.saw(roster.committee(), guard.lock());
+        sightings.saw(roster.committee(), newest);
+        platform.network().send(from, new RestartAnswer(query.nonce(), epoch, sightings.of(from)));
+    }
+
+    /// Looks for this key's own signature among those that travel, for as long as the key is in use. It checks at most
+    /// one, since they may be forged.
+    public void notice(List<? extends Signed<?>> statements) {
+        if (guard == null || roster == null || statements.isEmpty() || isFenced()) return;
+        Committee committee = roster.committee();
+        int seat = committee.seatOf(self);
+        for (Signed<?> signed : statements) {
+            if (signed.seat() != seat || signed.statement().epoch() != committee.epoch() || !guard.lacks(signed))
+                continue;
+            if (guard.hasForgotten(signed)) fence("its record lacks a signature that it has made, so the disk is old");
+            return;
+        }
+    }
+
     public void answered(Peer.Node from, RestartAnswer answer) {
         SigningGuard current = guard;
         if (current == null || check == null || !check.accept(from, answer)) return;
@@ -148,6 +188,8 @@ public final class Fence {
         if (check == null || (!isClearedFor(committee) && !check.committee().equals(committee))) startCheck(committee);
         else if (!complete) check.ask(platform.network());
         else if (isFenced() && !oldKeySilent) watchOldKey(check, committee);
+        // A member that starts late may be the only witness.
+        else if (!isFenced() && check.committee().equals(committee)) check.ask(platform.network());
         changed.run();
     }
 

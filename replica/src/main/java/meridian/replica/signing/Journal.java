@@ -16,6 +16,7 @@ import meridian.protocol.evidence.Records;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Certificate;
 import meridian.replica.port.Platform;
+import meridian.replica.signing.Sightings.Sighting;
 import meridian.replica.storage.Annals;
 import meridian.replica.storage.DiskLoop;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,13 @@ public final class Journal implements Records {
     public static final class Opened {
         final Signer signer;
         final Marks marks;
+        final List<Sighting> sightings;
         private final List<Block> blocks;
 
         private Opened(SigningRecord record) {
             signer = record.signer();
             marks = record.marks();
+            sightings = record.sightings();
             blocks = record.takeRecoveredBlocks();
         }
 
@@ -170,6 +173,13 @@ public final class Journal implements Records {
             lacking.forEach(record()::append);
             record().append(ground);
             grounds = record().grounds();
+        });
+    }
+
+    /// Stores them with the next sync. If none has come by the next call, that makes one.
+    void keepSightings(List<Sighting> newest) {
+        onDisk(() -> {
+            if (record().keep(newest) && !releasing) releaseSome();
         });
     }
 

@@ -111,6 +111,8 @@ record Marks(
             case Outcome outcome -> lack(outcome.asVote());
             case Nullify nullify -> isLater(nullify.epoch(), nullify.view(), !inView.nullified);
             case Vote vote when mayBeProposedAhead(vote) -> false;
+            // The lock outlives the view.
+            case Vote vote when vote.kind() == Vote.Kind.FINALIZE && vote.epoch() == epoch -> isLaterInView(vote);
             case Vote vote -> isLater(vote.epoch(), vote.view(), isLaterInView(vote));
         };
     }

@@ -333,7 +333,12 @@ public final class SigningGuard {
     /// Whether this is the key's own signature on something that its record lacks, which proves that the disk is
     /// old.
     public boolean hasForgotten(Signed<?> signed) {
-        return marks.lack(signed.statement()) && domain.verify(key(), signed.statement(), signed.signature());
+        return lacks(signed) && domain.verify(key(), signed.statement(), signed.signature());
+    }
+
+    /// Whether the record does not account for the statement, whoever has signed it.
+    boolean lacks(Signed<?> signed) {
+        return marks.lack(signed.statement());
     }
 
     /// Signs a claim that is not a statement, to show that this node holds the key. Safe on any thread.

@@ -20,13 +20,15 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
+import meridian.replica.signing.Sightings.Sighting;
 import meridian.replica.storage.Annals;
 import meridian.replica.storage.DamagedLogException;
 import meridian.replica.storage.RecordLog;
 import org.jspecify.annotations.Nullable;
 
 /// A voting key and its journal, which are made together and are only ever used together. The journal holds the key's
-/// [Marks], the [Grounds] of its decisions, and the blocks that it has backed until the block log has them. Calls block
+/// [Marks], the [Grounds] of its decisions, its [Sightings], and the blocks that it has backed until the block log has
+/// them. Calls block
 /// on the disk.
 public final class SigningRecord {
     /// The folder within a node's data. A backup must leave it out.
@@ -40,6 +42,7 @@ public final class SigningRecord {
 
     private static final int HEADER = 4;
     private static final int GROUND = 5;
+    private static final int SIGHTINGS = 9;
 
     private record Kept(BlockHeader header, long position) {}
 
@@ -54,13 +57,18 @@ public final class SigningRecord {
     private final List<Block> recovered = new ArrayList<>();
     private Marks marks = Marks.NONE;
 
-    /// From here on lie the marks and the grounds of the last sync.
+    /// From here on lie the marks, the grounds and the sightings of the last sync.
     private long neededPosition = -1;
 
     private Grounds grounds = Grounds.NONE;
 
     /// No later than where the oldest of the grounds lies.
     private long groundsPosition = Long.MAX_VALUE;
+
+    private List<Sighting> sightings = List.of();
+
+    /// Where they lie, unless there are none or they wait for the next sync.
+    private long sightingsPosition = Long.MAX_VALUE;
 
     private SigningRecord(Signer signer, RecordLog log, int segmentBytes, Contents contents) {
         this.segmentBytes = segmentBytes;
@@ -147,10 +155,14 @@ public final class SigningRecord {
                 if (!PublicKey.read(in).equals(signer.key())) return;
                 if (kind == MARKS_V2) forgetBefore(in.u64(), unread);
                 marks = in.whole(kind == MARKS_V1 ? Marks::readVersionOne : Marks::read);
-                neededPosition = Math.min(position, groundsPosition);
+                synced(position);
             }
             case BLOCK, HEADER -> unread.add(new Unread(new Bytes(entry), position));
             case GROUND -> note(in.whole(Certificate::readAny), position);
+            case SIGHTINGS -> {
+                sightings = in.whole(Sighting::readAll);
+                sightingsPosition = position;
+            }
             default -> throw new IllegalStateException("the signing record is from a newer version");
         }
     }
@@ -216,6 +228,9 @@ public final class SigningRecord {
     /// Makes these marks durable, with every block appended before them.
     void sync(Marks latest) {
         if (log.end() - groundsPosition > segmentBytes) rewriteGrounds();
+        if (areSightingsUnwritten() || log.end() - sightingsPosition > segmentBytes)
+            sightingsPosition =
+                    log.append(new Writer(4096).u8(SIGHTINGS).list(sightings).toBytes());
         long firstKept = kept.isEmpty() ? log.end() : kept.getFirst().position();
         long position = log.append(new Writer(4096)
                 .u8(MARKS_V2)
@@ -225,7 +240,30 @@ public final class SigningRecord {
                 .toBytes());
         log.sync();
         marks = latest;
-        neededPosition = Math.min(position, groundsPosition);
+        synced(position);
+    }
+
+    private void synced(long marksPosition) {
+        neededPosition = Math.min(marksPosition, Math.min(groundsPosition, sightingsPosition));
+    }
+
+    List<Sighting> sightings() {
+        return sightings;
+    }
+
+    /// Has the next sync store these. If the last ones are still waiting for that, it syncs now, and says so.
+    boolean keep(List<Sighting> newest) {
+        boolean isOverdue = areSightingsUnwritten();
+        if (!newest.equals(sightings)) {
+            sightings = newest;
+            sightingsPosition = Long.MAX_VALUE;
+        }
+        if (isOverdue) sync(marks);
+        return isOverdue;
+    }
+
+    private boolean areSightingsUnwritten() {
+        return !sightings.isEmpty() && sightingsPosition == Long.MAX_VALUE;
     }
 
     /// So that a ground which nothing replaces does not hold on to every later segment.
