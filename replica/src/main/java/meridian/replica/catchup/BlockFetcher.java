@@ -218,6 +218,8 @@ final class BlockFetcher {
             target = target.raisedTo(run.anchor().certificate().statement());
             forgetDeclines();
             context.follower().apply(run, () -> loop.post(this::onRunStored));
+            if (run.anchor().certificate().statement().height() > last)
+                context.follower().certified(run.anchor().certificate());
         } catch (MalformedException e) {
             fetchedHeight = before;
             runsInFlight--;

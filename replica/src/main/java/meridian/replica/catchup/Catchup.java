@@ -256,6 +256,8 @@ public final class Catchup implements Part {
                 // More handovers than one offer holds lie between. The next probe asks for them.
                 if (newest.statement().epoch() > epochs.epoch()) return;
                 fetcher.aimAt(epochs.verify(newest));
+                // Liars alone may hold it, and the members store its blocks only once they have seen it.
+                follower.certified(newest);
             }
             if (offer.pledge() != null) keeper.onPledge(from, offer.pledge());
         } catch (MalformedException e) {

@@ -48,7 +48,7 @@ final class Stance {
         long dueHeight = dueHeight(certifiedHeight, nowNanos);
         if (ownHeight + certifiedHeight != heightSum) movedNanos = nowNanos;
         heightSum = ownHeight + certifiedHeight;
-        boolean catchUpWorks = isFar || nowNanos - movedNanos < STUCK_NANOS;
+        boolean catchUpWorks = nowNanos - movedNanos < STUCK_NANOS;
         boolean trails = ownHeight < dueHeight && catchUpWorks;
         boolean ledgerMoves = certifiedHeight > dueHeight;
         if (!isAside) {
