@@ -129,7 +129,9 @@ public final class GatewayProcess implements AutoCloseable {
 
     private static ObjectStore backupStoreOf(GatewaySettings settings, Path data) {
         StoreSettings named = settings.backupStore();
-        return named != null ? named.open() : BackupSettings.beside(data).store();
+        return named != null
+                ? named.openFor(settings.data())
+                : BackupSettings.beside(data).store();
     }
 
     private static Map<Grant, Token> readTokens(GatewaySettings settings) {

@@ -87,7 +87,7 @@ public record NodeSettings(
 
     /// Null if none is set.
     public @Nullable ObjectStore openObjectStore() {
-        return objectStore == null ? null : objectStore.open();
+        return objectStore == null ? null : objectStore.openFor(data);
     }
 
     /// Every path in the result is absolute.

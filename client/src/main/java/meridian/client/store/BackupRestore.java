@@ -3,7 +3,6 @@ package meridian.client.store;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -27,7 +26,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.client.store.BackupShelf.Claim;
-import meridian.client.store.BackupShelf.Listed;
 import meridian.client.store.Manifest.Piece;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.ObjectStoreException;
@@ -127,19 +125,11 @@ final class BackupRestore {
     }
 
     private Optional<Manifest> newestWithout(Set<Hash> spoilt) throws ObjectStoreException {
-        List<Listed> all = shelf.manifests();
-        if (all.isEmpty()) return Optional.empty();
-        Set<Hash> usable = shelf.pieces();
-        usable.removeAll(spoilt);
-        Optional<Manifest> newest = all.stream()
-                .flatMap(listed -> Optional.ofNullable(listed.signed()).stream())
-                .filter(shelf::isTrusted)
-                .map(Manifest.Signed::manifest)
-                .filter(manifest -> manifest.files().stream().allMatch(file -> usable.containsAll(file.hashes())))
-                .max(comparingLong(
-                        manifest -> manifest.summary().marker().head().sequence()));
+        int count = shelf.manifests().size();
+        if (count == 0) return Optional.empty();
+        Optional<Manifest> newest = shelf.newestWhole(spoilt);
         if (newest.isEmpty())
-            warn("none of " + all.size()
+            warn("none of " + count
                     + " is whole, signed with this payment key, and as new as the last restart ceremony");
         return newest;
     }

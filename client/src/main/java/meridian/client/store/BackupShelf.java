@@ -7,11 +7,17 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.WeakHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -35,7 +41,13 @@ final class BackupShelf {
     static final Duration UNUSED_AFTER = Duration.ofHours(1);
 
     private static final Duration RENEW_AFTER = Duration.ofMinutes(5);
-    private static final int MAX_MANIFEST_BYTES = 64 << 20;
+    /// Enough for as many pieces as can be listed, which is an index of some terabytes.
+    private static final int MAX_MANIFEST_BYTES = 12 << 20;
+
+    /// The banks that share a store take turns to read its listings and manifests, so that the memory which it can
+    /// make them use does not grow with their number.
+    private static final Map<ObjectStore, Lock> TURNS = Collections.synchronizedMap(new WeakHashMap<>());
+
     private static final int READ_BYTES = 4 << 20;
     private static final Pattern MANIFEST = Pattern.compile("\\d{1,18}-[0-9a-f-]{36}");
     private static final Pattern PIECE = Pattern.compile("[0-9a-f]{64}");
@@ -52,6 +64,11 @@ final class BackupShelf {
         void accept(int offset, byte[] bytes) throws IOException;
     }
 
+    @FunctionalInterface
+    private interface Reading<T> {
+        T read() throws ObjectStoreException;
+    }
+
     /// The place of the manifest that this gateway works on.
     final class Claim {
         private final String name = clock.millis() + "-" + UUID.randomUUID();
@@ -66,8 +83,10 @@ final class BackupShelf {
             Manifest renewed = manifest.at(clock.millis());
             var signed = new Manifest.Signed(renewed, owner.domain().sign(key.get(), renewed));
             byte[] bytes = signed.encoded();
+            if (bytes.length > MAX_MANIFEST_BYTES) throw new ObjectStoreException("the index has too many files");
             store.put(manifests + "/" + name, bytes.length, () -> new ByteArrayInputStream(bytes));
-            if (!signed.equals(read(name))) throw new ObjectStoreException("a manifest came back changed");
+            if (!Arrays.equals(bytes, store.get(manifests + "/" + name, 0, bytes.length + 1)))
+                throw new ObjectStoreException("a manifest came back changed");
             published = renewed;
         }
 
@@ -118,10 +137,33 @@ final class BackupShelf {
                 && owner.domain().verify(key.get().key(), signed.manifest(), signed.signature());
     }
 
-    List<Listed> manifests() throws ObjectStoreException {
-        var all = new ArrayList<Listed>();
-        for (String name : namesIn(manifests, MANIFEST)) all.add(new Listed(name, read(name)));
-        return all;
+    /// The names of those that the store says it has. Each is read only when it is needed, and then let go.
+    List<String> manifests() throws ObjectStoreException {
+        return inTurn(() -> namesIn(manifests, MANIFEST));
+    }
+
+    /// The backup that reaches furthest among those that are trusted, and whose pieces are listed and not `spoilt`.
+    Optional<Manifest> newestWhole(Set<Hash> spoilt) throws ObjectStoreException {
+        return inTurn(() -> {
+            Set<Hash> usable = pieces();
+            usable.removeAll(spoilt);
+            Manifest best = null;
+            for (String name : manifests()) {
+                Manifest.Signed signed = read(name);
+                if (signed == null
+                        || !isTrusted(signed)
+                        || !usable.containsAll(signed.manifest().hashes())) continue;
+                if (best == null || signed.manifest().reach() > best.reach()) best = signed.manifest();
+            }
+            return Optional.ofNullable(best);
+        });
+    }
+
+    /// Those of a manifest's pieces that the store says it has.
+    Set<Hash> listedOf(Manifest manifest) throws ObjectStoreException {
+        Set<Hash> listed = manifest.hashes();
+        inTurn(() -> listed.retainAll(pieces()));
+        return listed;
     }
 
     void withdraw(String manifest) throws ObjectStoreException {
@@ -151,18 +193,41 @@ final class BackupShelf {
     }
 
     /// Withdraws the manifests that are `obsolete`, and removes the pieces that no other names.
-    void sweep(Predicate<Listed> obsolete) throws ObjectStoreException {
-        // Pieces are listed first, so the manifest of each has been published before the manifests are read.
-        Set<Hash> unused = pieces();
-        boolean knowsAllUses = true;
-        for (Listed listed : manifests()) {
-            Manifest.Signed signed = listed.signed();
-            if (obsolete.test(listed)) withdraw(listed.name());
-            else if (signed == null) knowsAllUses = false;
-            else signed.manifest().files().forEach(file -> file.hashes().forEach(unused::remove));
+    ///
+    /// @param own the name of one that has just been published. A listing without it decides nothing
+    void sweep(String own, Predicate<Listed> obsolete) throws ObjectStoreException {
+        inTurn(() -> {
+            // Pieces are listed first, so the manifest of each has been published before the manifests are read.
+            Set<Hash> unused = pieces();
+            List<String> names = manifests();
+            if (!names.contains(own))
+                throw new ObjectStoreException("the store does not list a manifest that it has just stored");
+            boolean knowsAllUses = true;
+            for (String name : names) {
+                Manifest.Signed signed = read(name);
+                if (!name.equals(own) && obsolete.test(new Listed(name, signed))) withdraw(name);
+                else if (signed == null || (name.equals(own) && !isTrusted(signed))) knowsAllUses = false;
+                else signed.manifest().files().forEach(file -> file.hashes().forEach(unused::remove));
+            }
+            if (!knowsAllUses) return false;
+            for (Hash hash : unused) store.delete(pieces + "/" + hash);
+            return true;
+        });
+    }
+
+    private <T> T inTurn(Reading<T> reading) throws ObjectStoreException {
+        Lock turn = TURNS.computeIfAbsent(store, _ -> new ReentrantLock(true));
+        try {
+            turn.lockInterruptibly();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ObjectStoreException("it was given up while it waited for the store", e);
         }
-        if (!knowsAllUses) return;
-        for (Hash hash : unused) store.delete(pieces + "/" + hash);
+        try {
+            return reading.read();
+        } finally {
+            turn.unlock();
+        }
     }
 
     private Manifest.@Nullable Signed read(String name) throws ObjectStoreException {

@@ -86,7 +86,7 @@ final class BackupWriter {
             String name = upload(manifest, copy);
             last = manifest;
             LastBackup.in(data).write(manifest);
-            shelf.sweep(listed -> !listed.name().equals(name) && isObsolete(listed, summary));
+            shelf.sweep(name, listed -> isObsolete(listed, summary));
             return true;
         } finally {
             Folders.delete(copy);
@@ -135,7 +135,7 @@ final class BackupWriter {
     /// Returns the manifest's name once the shelf has all its pieces.
     private String upload(Manifest manifest, Path copy) throws IOException, ObjectStoreException, InterruptedException {
         Claim claim = claim(manifest);
-        Set<Hash> listed = shelf.pieces();
+        Set<Hash> listed = shelf.listedOf(manifest);
         List<Piece> pieces = manifest.pieces();
         checked.retainAll(listed);
         // One piece is read again each time, so that what the store spoils later is found before it is needed.
@@ -163,7 +163,7 @@ final class BackupWriter {
         Claim claim = failed == null ? shelf.newClaim() : failed;
         unfinished = claim;
         claim.publish(manifest);
-        if (failed != null) shelf.sweep(_ -> false);
+        if (failed != null) shelf.sweep(claim.name(), _ -> false);
         return claim;
     }
 

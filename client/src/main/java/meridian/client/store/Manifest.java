@@ -1,14 +1,18 @@
 package meridian.client.store;
 
+import static java.util.stream.Collectors.toCollection;
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
+import meridian.protocol.port.ObjectStore;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -21,7 +25,7 @@ record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<F
     static final int PIECE_BYTES = 32 << 20;
 
     private static final int VERSION = 1;
-    private static final int MAX_LISTED = 1 << 20;
+    private static final int MAX_LISTED = ObjectStore.MAX_LISTED;
     private static final int MAX_NAME_BYTES = 200;
     private static final Pattern NAME = Pattern.compile("(\\w+/)?\\w[\\w.-]*");
 
@@ -65,6 +69,15 @@ record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<F
 
     List<Piece> pieces() {
         return files.stream().flatMap(File::pieces).toList();
+    }
+
+    Set<Hash> hashes() {
+        return files.stream().flatMap(file -> file.hashes().stream()).collect(toCollection(HashSet::new));
+    }
+
+    /// How far along the bank's chain its index is.
+    long reach() {
+        return summary.marker().head().sequence();
     }
 
     long sizeBytes() {

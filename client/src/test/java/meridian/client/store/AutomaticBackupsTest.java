@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -151,6 +153,27 @@ class AutomaticBackupsTest {
             assertEquals(piecesOf(one), shelf(honest).pieces());
         }
         assertEquals(6, restoredBatches());
+    }
+
+    @Test
+    void nothingIsRemovedOnTheWordOfAListingThatLacksTheNewBackup() throws Exception {
+        try (var life = new Life(shelf(faulty))) {
+            faulty.hidesManifests = true;
+            assertThrows(ObjectStoreException.class, () -> life.backUp(1, 2));
+        }
+        assertEquals(2, restoredBatches());
+    }
+
+    @Test
+    void aHugeManifestIsNotReadToItsEndAndStopsNoBackupOrRestore() throws Exception {
+        var huge = new byte[25 << 20];
+        String name = "gateways/" + LEDGER + "/" + BANK + "/manifests/1-" + new UUID(0, 0);
+        honest.put(name, huge.length, () -> new ByteArrayInputStream(huge));
+        try (var life = new Life(shelf(faulty))) {
+            life.backUp(1, 2);
+        }
+        assertEquals(2, restoredBatches());
+        assertTrue(faulty.longestRead.get() < huge.length / 2);
     }
 
     @Test

@@ -18,7 +18,9 @@ final class FaultyStore implements ObjectStore {
     private final ObjectStore honest;
     volatile Hook hook = (_, _) -> {};
     volatile boolean spoilsPieces;
+    volatile boolean hidesManifests;
     final AtomicLong storedBytes = new AtomicLong();
+    final AtomicLong longestRead = new AtomicLong();
 
     FaultyStore(ObjectStore honest) {
         this.honest = honest;
@@ -35,13 +37,15 @@ final class FaultyStore implements ObjectStore {
     @Override
     public byte @Nullable [] get(String name, long offset, int maxLength) throws ObjectStoreException {
         before("get", name);
-        return honest.get(name, offset, maxLength);
+        byte[] bytes = honest.get(name, offset, maxLength);
+        if (bytes != null) longestRead.accumulateAndGet(bytes.length, Math::max);
+        return bytes;
     }
 
     @Override
     public List<String> list(String folder) throws ObjectStoreException {
         before("list", folder);
-        return honest.list(folder);
+        return hidesManifests && folder.endsWith("/manifests") ? List.of() : honest.list(folder);
     }
 
     @Override

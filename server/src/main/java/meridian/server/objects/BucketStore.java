@@ -1,10 +1,12 @@
 package meridian.server.objects;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import meridian.protocol.port.ObjectStore;
@@ -16,7 +18,6 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -24,6 +25,7 @@ import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -37,7 +39,9 @@ final class BucketStore implements ObjectStore {
     private static final Duration CALL = Duration.ofSeconds(15);
 
     private static final int SLOWEST_BYTES_PER_SECOND = 512 << 10;
-    private static final int MAX_LISTED = 1 << 20;
+    private static final int MAX_PAGES = 4096;
+    private static final int MAX_NAME_CHARS = 255;
+    private static final int MAX_CAUSE_CHARS = 500;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final StoreSettings.Bucket settings;
@@ -88,24 +92,37 @@ final class BucketStore implements ObjectStore {
         return bytes;
     }
 
+    /// Only `IsTruncated` ends a listing. A page before the last may be empty, as where it met only deleted versions.
     @Override
     public List<String> list(String folder) throws ObjectStoreException {
-        List<String> names = call(
+        var names = new TreeSet<String>();
+        String token = null;
+        for (int pages = 0; pages < MAX_PAGES && names.size() <= MAX_LISTED; pages++) {
+            ListObjectsV2Response page = pageOf(folder, token);
+            for (S3Object object : page.contents()) {
+                String name = object.key();
+                if (name == null || !name.startsWith(folder + "/"))
+                    throw failure("list", folder, "an entry is not in that folder");
+                // No name of ours is so long.
+                if (name.length() <= MAX_NAME_CHARS) names.add(name);
+            }
+            if (Boolean.FALSE.equals(page.isTruncated())) return List.copyOf(names);
+            String next = page.nextContinuationToken();
+            if (next == null || next.equals(token))
+                throw failure("list", folder, "the listing neither ends nor goes on");
+            token = next;
+        }
+        throw failure("list", folder, "the listing is too long");
+    }
+
+    private ListObjectsV2Response pageOf(String folder, @Nullable String token) throws ObjectStoreException {
+        return call(
                 "list",
                 folder,
-                s3 -> s3
-                        .listObjectsV2Paginator(request -> request.bucket(settings.bucket())
-                                .prefix(folder + "/")
-                                .delimiter("/"))
-                        .stream()
-                        .takeWhile(page -> page.hasContents() || page.hasCommonPrefixes())
-                        .flatMap(page -> page.contents().stream())
-                        .map(S3Object::key)
-                        .limit(MAX_LISTED)
-                        .sorted()
-                        .toList());
-        if (names.size() == MAX_LISTED) throw new ObjectStoreException(folder + " has too many objects to list");
-        return names;
+                s3 -> s3.listObjectsV2(request -> request.bucket(settings.bucket())
+                        .prefix(folder + "/")
+                        .delimiter("/")
+                        .continuationToken(token)));
     }
 
     @Override
@@ -126,13 +143,24 @@ final class BucketStore implements ObjectStore {
             throws ObjectStoreException {
         try {
             return request.apply(client());
-        } catch (SdkException | UncheckedIOException | IllegalStateException e) {
-            // The last is what a closed client throws.
-            throw new ObjectStoreException(
-                    "cannot %s %s in %s/%s: %s"
-                            .formatted(verb, name, settings.endpoint(), settings.bucket(), e.getMessage()),
-                    e);
+        } catch (RuntimeException e) {
+            // The library's parsers let through whatever an odd answer makes them throw.
+            throw new ObjectStoreException(describe(verb, name, requireNonNullElse(e.getMessage(), e.toString())), e);
         }
+    }
+
+    private ObjectStoreException failure(String verb, String name, String cause) {
+        return new ObjectStoreException(describe(verb, name, cause));
+    }
+
+    private String describe(String verb, String name, String cause) {
+        return "cannot %s %s in %s/%s: %s"
+                .formatted(
+                        verb,
+                        name,
+                        settings.endpoint(),
+                        settings.bucket(),
+                        cause.substring(0, Math.min(cause.length(), MAX_CAUSE_CHARS)));
     }
 
     private static Duration timeFor(long bytes) {
@@ -171,6 +199,7 @@ final class BucketStore implements ObjectStore {
                 .overrideConfiguration(
                         all -> all.defaultProfileFile(ProfileFile.aggregator().build())
                                 .apiCallTimeout(CALL)
+                                .addExecutionInterceptor(new BoundedAnswers())
                                 .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                         .maxAttempts(2)
                                         .build()))

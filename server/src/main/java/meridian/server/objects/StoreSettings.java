@@ -23,6 +23,11 @@ public sealed interface StoreSettings {
     /// @throws StartupException if the secret cannot be read
     ObjectStore open();
 
+    /// The same for the process of a data folder, which notices when a store that it has used is not mounted.
+    default ObjectStore openFor(Path data) {
+        return open();
+    }
+
     ObjectNode toJson();
 
     static StoreSettings fromJson(JsonNode json, SettingsFile file) {
@@ -51,6 +56,11 @@ public sealed interface StoreSettings {
         @Override
         public ObjectStore open() {
             return FolderStore.in(path);
+        }
+
+        @Override
+        public ObjectStore openFor(Path data) {
+            return FolderStore.in(path, data);
         }
 
         @Override

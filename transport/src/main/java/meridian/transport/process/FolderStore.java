@@ -1,15 +1,19 @@
 package meridian.transport.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,23 +36,36 @@ public final class FolderStore implements ObjectStore {
     /// One sync of a large file would hold up others on the same disk.
     private static final int SYNC_BYTES = 4 << 20;
 
+    /// An empty file that a folder gets with its first object, and that a bare mount point lacks.
+    private static final String MARKER = "meridian-store";
+
+    /// In a data folder, it has the path of the store in which that folder's process has seen the marker.
+    private static final String NOTE = "store-folder";
+
     private final Path root;
     private final boolean mustExist;
+    private final @Nullable Path note;
 
-    private FolderStore(Path root, boolean mustExist) {
+    private FolderStore(Path root, boolean mustExist, @Nullable Path note) {
+        this.note = note;
         this.root = root;
         this.mustExist = mustExist;
     }
 
-    /// The folder must exist: if it is on another disk, a missing mount then shows as an outage, and does not fill
-    /// the disk beneath it.
+    /// The folder must exist.
     public static FolderStore in(Path folder) {
-        return new FolderStore(folder, true);
+        return new FolderStore(folder, true, null);
+    }
+
+    /// Once the process of this data folder has written to the store, the folder must also have its marker. A missing
+    /// mount then shows as an outage, and neither passes for a loss nor fills the disk beneath it.
+    public static FolderStore in(Path folder, Path data) {
+        return new FolderStore(folder, true, data.resolve(NOTE));
     }
 
     /// The folder is made with its first object.
     public static FolderStore madeOnDemand(Path folder) {
-        return new FolderStore(folder, false);
+        return new FolderStore(folder, false, null);
     }
 
     /// Whether its objects take room that this file's neighbours could use.
@@ -62,6 +79,7 @@ public final class FolderStore implements ObjectStore {
         // Two processes may write one name at once.
         Path partial = file.resolveSibling(file.getFileName() + UNFINISHED + UUID.randomUUID());
         try (InputStream in = content.get()) {
+            mark();
             SecretFiles.createFolder(root.resolve(name.substring(0, name.lastIndexOf('/') + 1)));
             if (write(in, partial) != size) throw new IOException("it is not of " + size + " bytes");
             DurableFiles.move(partial, file);
@@ -69,6 +87,34 @@ public final class FolderStore implements ObjectStore {
             var _ = partial.toFile().delete();
             throw failure("write", name, e);
         }
+    }
+
+    private synchronized void mark() throws IOException {
+        if (note == null || isNoted()) return;
+        // Several processes may share the store, so this needs no draft of theirs.
+        DurableFiles.keep(Files.write(root.resolve(MARKER), new byte[0]));
+        SecretFiles.createFolder(note.resolveSibling(""));
+        DurableFiles.replace(note, noteContent());
+    }
+
+    private boolean isNoted() throws IOException {
+        return note != null && Files.exists(note) && Arrays.equals(Files.readAllBytes(note), noteContent());
+    }
+
+    private byte[] noteContent() {
+        return (root.toAbsolutePath().normalize() + "\n").getBytes(UTF_8);
+    }
+
+    private void requireMounted() throws ObjectStoreException {
+        if (mustExist && !Files.isDirectory(root)) throw new ObjectStoreException("there is no folder " + root);
+        try {
+            if (!isNoted() || Files.exists(root.resolve(MARKER))) return;
+        } catch (IOException e) {
+            throw failure("find", MARKER, e);
+        }
+        throw new ObjectStoreException(root
+                + " is not the store that it was: mount it, or if it is lost and is to be filled again, create the empty file "
+                + root.resolve(MARKER));
     }
 
     private static long write(InputStream in, Path file) throws IOException {
@@ -97,7 +143,10 @@ public final class FolderStore implements ObjectStore {
     public List<String> list(String folder) throws ObjectStoreException {
         try (Stream<Path> files = Files.list(pathOf(folder))) {
             var names = new ArrayList<String>();
-            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+            List<Path> found = files.limit(MAX_LISTED + 1).sorted().toList();
+            if (found.size() > MAX_LISTED) throw new IOException("the listing is too long");
+            for (Path file : found) {
+                if (!isFile(file)) continue;
                 if (file.getFileName().toString().contains(UNFINISHED)) deleteIfAbandoned(file);
                 else names.add(folder + "/" + file.getFileName());
             }
@@ -106,6 +155,17 @@ public final class FolderStore implements ObjectStore {
             return List.of();
         } catch (IOException e) {
             throw failure("list", folder, e);
+        } catch (UncheckedIOException e) {
+            throw failure("list", folder, requireNonNull(e.getCause()));
+        }
+    }
+
+    /// Unlike [Files#isRegularFile], this does not take a failing disk's word for an absence.
+    private static boolean isFile(Path file) throws IOException {
+        try {
+            return Files.readAttributes(file, BasicFileAttributes.class).isRegularFile();
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 
@@ -127,7 +187,7 @@ public final class FolderStore implements ObjectStore {
 
     private Path pathOf(String name) throws ObjectStoreException {
         if (!NAME.matcher(name).matches()) throw new IllegalArgumentException(name + " is not an object's name");
-        if (mustExist && !Files.isDirectory(root)) throw new ObjectStoreException("there is no folder " + root);
+        requireMounted();
         return root.resolve(name);
     }
 
