@@ -31,7 +31,6 @@ final class BlockIndex {
         var listed = new TreeMap<Long, Extent>();
         saved.replayIntact(saved.start(), saved.end(), (_, record) -> {
             savedCount++;
-            if (Extent.isOutdated(record)) return;
             Extent extent = Reader.decode(record, Extent::read);
             Map.Entry<Long, Extent> earlier = listed.floorEntry(extent.firstHeight());
             if (earlier != null && earlier.getValue().lastHeight() >= extent.firstHeight())

@@ -39,7 +39,6 @@ public final class BlockLog implements BlockReader {
         shelves.put(Shelf.BACKFILL, RecordLog.open(disk.folder("backfill"), segmentBytes, random));
         index = new BlockIndex(RecordLog.open(disk.folder("block-index"), INDEX_SEGMENT_BYTES, random));
         loadIndex();
-        for (Shelf shelf : Shelf.values()) scanUnindexed(shelf);
         endAtOpening = logOf(Shelf.LIVE).end();
     }
 
@@ -240,9 +239,9 @@ public final class BlockLog implements BlockReader {
         return positions;
     }
 
-    /// Believes an extent only if the very file that it describes is there, and reaches as far.
+    /// Believes an extent only if the very file that it describes is there, and reaches as far. The rest is scanned.
     private void loadIndex() {
-        var lost = new ArrayList<HeightRange>();
+        var doubted = new ArrayList<HeightRange>();
         for (Extent extent : index.readSaved()) {
             RecordLog log = logOf(extent.shelf());
             boolean isPruned = extent.startPosition() < log.start();
@@ -250,10 +249,12 @@ public final class BlockLog implements BlockReader {
             boolean isPresent = log.isInOneSegment(extent.startPosition(), extent.endPosition())
                     && log.saltAt(extent.startPosition()) == extent.salt();
             if (isPresent) index.put(extent);
-            else lost.add(extent.heights());
+            else doubted.add(extent.heights());
         }
-        if (lost.isEmpty()) return;
-        HeightRange.union(lost.stream()).forEach(this::noteDamage);
+        for (Shelf shelf : Shelf.values()) scanUnindexed(shelf);
+        if (doubted.isEmpty()) return;
+        for (HeightRange heights : HeightRange.union(doubted.stream()))
+            heights.without(index.ranges()).forEach(this::noteDamage);
         index.saveAnew(List.of());
     }
 

@@ -36,15 +36,18 @@ record Extent(Shelf shelf, long salt, long firstHeight, int count, long startPos
         return new Extent(shelf, salt, firstHeight, newCount, startPosition, newEndPosition, topics);
     }
 
-    /// Version 1 had no salt, so such a record cannot be believed.
-    static boolean isOutdated(byte[] record) {
-        return record[0] < VERSION;
-    }
-
     static Extent read(Reader in) {
-        require(in.u8() == VERSION, "unknown version of the block index");
+        int version = in.u8();
+        require(version == 1 || version == VERSION, "unknown version of the block index");
+        // Version 1 had no salt, so it matches no file, and its blocks are found by scanning.
         return new Extent(
-                in.oneOf(Shelf.values()), in.i64(), in.u64(), in.count(MAX_COUNT), in.u64(), in.u64(), Topics.read(in));
+                in.oneOf(Shelf.values()),
+                version == 1 ? 0 : in.i64(),
+                in.u64(),
+                in.count(MAX_COUNT),
+                in.u64(),
+                in.u64(),
+                Topics.read(in));
     }
 
     @Override
