@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Consumer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.Loop;
+import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.EpochChain;
+import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.ChainView;
@@ -26,6 +29,12 @@ public final class Archive {
         this.platform = platform;
         this.store = store;
         this.reads = new StoreHealth(store.loop()::nanoTime);
+    }
+
+    /// Makes a copy of another node's data forget the segments that are only in that node's store, and says whether
+    /// there were any. The list in its new owner's store supplies those that the owner has.
+    public static boolean adopt(Disk data, @Nullable ObjectStore own, Hash ledger) {
+        return new Segments(data, own, ledger).keepOnlyShown();
     }
 
     /// Opens the sealed segments and the block log. Must be the storage loop's first task.

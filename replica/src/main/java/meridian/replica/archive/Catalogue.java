@@ -142,6 +142,25 @@ final class Catalogue implements SealedHeights {
         return true;
     }
 
+    /// Puts one entry in place of those that overlap it, unless another loop has changed them first.
+    synchronized boolean displace(List<Entry> rivals, Entry entry) {
+        long page = pageOf(entry.segment().first()).first();
+        if (!overlapping(entry).equals(rivals)) return false;
+        var entries = new ArrayList<>(entriesOf(page));
+        int index = entries.indexOf(rivals.getFirst());
+        entries.removeAll(rivals);
+        entries.add(index, entry);
+        save(page, entries);
+        return true;
+    }
+
+    List<Entry> overlapping(Entry entry) {
+        HeightRange heights = entry.segment().heights();
+        return entriesOf(pageOf(heights.first()).first()).stream()
+                .filter(held -> held.segment().heights().overlaps(heights))
+                .toList();
+    }
+
     /// Returns those that it removed.
     synchronized List<Entry> remove(long page, Predicate<Entry> unwanted) {
         List<Entry> entries = entriesOf(page);
@@ -151,8 +170,9 @@ final class Catalogue implements SealedHeights {
         return removed;
     }
 
-    void markDamaged(Entry entry) {
-        if (entry.isDamaged() || !replace(entry, entry.withDamage(true))) return;
+    /// Says whether that is news.
+    boolean markDamaged(Entry entry) {
+        if (entry.isDamaged() || !replace(entry, entry.withDamage(true))) return false;
         damagedSegments.incrementAndGet();
         LOG.log(
                 ERROR,
@@ -160,6 +180,7 @@ final class Catalogue implements SealedHeights {
                 entry.segment().first(),
                 entry.segment().last(),
                 entry.isStored() ? "or missing in the object store" : "on disk");
+        return true;
     }
 
     @Override

@@ -15,15 +15,24 @@ final class Custody {
     private final Catalogue catalogue;
     private final @Nullable StoredCatalogue copy;
     private final DamageScan scan;
+    private final @Nullable Inventory inventory;
     private final StoreHealth writes;
     private final StoreHealth scans;
 
     /// @param copy null if the node has no store
-    Custody(Segments segments, @Nullable StoredCatalogue copy, DamageScan scan, StoreHealth writes, StoreHealth scans) {
+    /// @param inventory null if it pledges nothing
+    Custody(
+            Segments segments,
+            @Nullable StoredCatalogue copy,
+            @Nullable Inventory inventory,
+            DamageScan scan,
+            StoreHealth writes,
+            StoreHealth scans) {
         this.segments = segments;
         this.catalogue = segments.catalogue();
         this.copy = copy;
         this.scan = scan;
+        this.inventory = inventory;
         this.writes = writes;
         this.scans = scans;
         if (copy == null) forgetStored();
@@ -36,7 +45,7 @@ final class Custody {
     /// Says whether there was anything to do. A store that is full can still be scanned, so each fails by itself.
     boolean step(long nowNanos) {
         boolean wrote = attempt(writes, this::write);
-        boolean scanned = attempt(scans, () -> scan.step(nowNanos));
+        boolean scanned = attempt(scans, () -> (inventory != null && inventory.step()) || scan.step(nowNanos));
         return wrote || scanned;
     }
 

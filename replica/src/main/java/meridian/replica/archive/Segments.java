@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +60,31 @@ final class Segments {
             byte[] local = readUnlessStored(entry.segment(), offset, length);
             return local != null ? local : inStore(entry.segment()).unchecked(offset, length);
         };
+    }
+
+    /// Whether the segment's table is where the entry says. It comes last, so a copy that is cut short lacks it.
+    boolean isThere(Entry entry) throws ObjectStoreException {
+        return bytesOf(entry).table(entry.segment()) != null;
+    }
+
+    /// Forgets the stored segments that the store does not show, and says whether there were any.
+    boolean keepOnlyShown() {
+        boolean forgot = false;
+        boolean answers = store != null;
+        for (long page : catalogue.pages(summary -> summary.storedBytes() > 0)) {
+            var shown = new HashSet<Entry>();
+            try {
+                for (Entry entry : catalogue.entriesOf(page)) {
+                    if (answers && entry.isStored() && isThere(entry)) shown.add(entry);
+                }
+            } catch (ObjectStoreException _) {
+                answers = false;
+            }
+            forgot |= !catalogue
+                    .remove(page, entry -> entry.isStored() && !shown.contains(entry))
+                    .isEmpty();
+        }
+        return forgot;
     }
 
     /// Starts a segment, in place of any that was left unfinished.

@@ -4,12 +4,16 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
@@ -45,6 +49,8 @@ final class StoredCatalogue {
         }
     }
 
+    private final Segments segments;
+    private final Inventory inventory;
     private final Catalogue catalogue;
     private final ObjectStore store;
     private final String folder;
@@ -53,9 +59,20 @@ final class StoredCatalogue {
     /// Each life writes every page once, which repairs the copy and follows a change of the key.
     private final Set<Long> written = new HashSet<>();
 
+    /// Of each page's copy as it was last merged or written.
+    private final Map<Long, Hash> known = new HashMap<>();
+
     private long mergedAtDamage = -1;
 
-    StoredCatalogue(Segments segments, ObjectStore store, String node, SigningDomain domain, Signer identity) {
+    StoredCatalogue(
+            Segments segments,
+            Inventory inventory,
+            ObjectStore store,
+            String node,
+            SigningDomain domain,
+            Signer identity) {
+        this.segments = segments;
+        this.inventory = inventory;
         this.catalogue = segments.catalogue();
         this.store = store;
         this.folder = segments.ledgerFolder() + "/pages/" + node;
@@ -67,32 +84,57 @@ final class StoredCatalogue {
     void merge() throws ObjectStoreException {
         long damage = catalogue.damagedPages();
         if (mergedAtDamage == damage) return;
-        int added = 0;
+        known.clear();
         for (String name : store.list(folder)) {
             if (!name.startsWith(folder + "/")) continue;
             String digits = name.substring(folder.length() + 1);
-            if (digits.matches("[0-7][0-9a-f]{15}")) added += merge(HexFormat.fromHexDigitsToLong(digits));
+            if (!digits.matches("[0-7][0-9a-f]{15}")) continue;
+            long first = HexFormat.fromHexDigitsToLong(digits);
+            var whole =
+                    new HeightRange(Math.max(1, first), Catalogue.pageOf(first).last());
+            if (!catalogue.summaryOf(first).covers(whole)) merge(first);
         }
-        if (added > 0) LOG.log(INFO, "found {0,number,#} sealed segments in the object store", added);
         mergedAtDamage = damage;
     }
 
-    private int merge(long first) throws ObjectStoreException {
-        HeightRange heights = Catalogue.pageOf(first);
-        if (catalogue.summaryOf(first).covers(new HeightRange(Math.max(1, first), heights.last()))) return 0;
+    private void merge(long first) throws ObjectStoreException {
         byte[] bytes = store.get(nameOf(first), 0, Limits.MESSAGE_BYTES);
-        if (bytes == null) return 0;
+        if (bytes == null || FrameTable.hashOf(bytes).equals(known.get(first))) return;
+        var free = new ArrayList<Entry>();
+        int added = 0;
+        for (SealedSegment segment : listedIn(first, bytes)) {
+            Entry listed = Entry.stored(segment);
+            List<Entry> rivals = catalogue.overlapping(listed);
+            if (!rivals.isEmpty() && !givesWay(rivals, listed)) continue;
+            inventory.doubtFrom(segment.first());
+            if (rivals.isEmpty()) free.add(listed);
+            else if (catalogue.displace(rivals, listed)) added++;
+        }
+        added += catalogue.add(first, free);
+        if (added > 0) LOG.log(INFO, "found {0,number,#} sealed segments in the object store", added);
+        known.put(first, FrameTable.hashOf(bytes));
+    }
+
+    /// Entries whose segments are not there, as those of an old or another node's disk may not be, must not push one
+    /// that is there out of the list.
+    private boolean givesWay(List<Entry> rivals, Entry listed) throws ObjectStoreException {
+        for (Entry rival : rivals) {
+            if (rival.withDamage(false).equals(listed) || (!rival.isDamaged() && segments.isThere(rival))) return false;
+        }
+        return segments.isThere(listed);
+    }
+
+    private List<SealedSegment> listedIn(long first, byte[] bytes) {
         try {
             var in = new Reader(bytes);
             Page page = Page.read(in);
             MalformedException.require(
                     page.first == first && domain.verify(identity.key(), page, in.whole(Signature::read)),
                     "this node's key did not sign it");
-            return catalogue.add(
-                    first, page.segments.stream().map(Entry::stored).toList());
+            return page.segments;
         } catch (MalformedException e) {
             LOG.log(WARNING, "passing over " + nameOf(first) + " in the object store: " + e.getMessage());
-            return 0;
+            return List.of();
         }
     }
 
@@ -111,6 +153,8 @@ final class StoredCatalogue {
     }
 
     private void write(long first) throws ObjectStoreException {
+        // A listing may have left the copy out, or the store may be another than at the start.
+        merge(first);
         List<SealedSegment> stored = catalogue.entriesOf(first).stream()
                 .filter(Entry::isStored)
                 .map(Entry::segment)
@@ -124,6 +168,7 @@ final class StoredCatalogue {
             throw new ObjectStoreException(nameOf(first) + " did not come back as it was written");
         }
         written.add(first);
+        known.put(first, FrameTable.hashOf(bytes));
     }
 
     private String nameOf(long page) {

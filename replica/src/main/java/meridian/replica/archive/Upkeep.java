@@ -48,6 +48,7 @@ public final class Upkeep {
     private final Chore keeping;
     private final StoreHealth writes;
     private final StoreHealth scans;
+    private final Inventory inventory;
     private final Growth growth = new Growth();
     /// Belongs to the loop that keeps.
     private @Nullable Custody custody;
@@ -56,6 +57,7 @@ public final class Upkeep {
     private volatile boolean hasBacklog;
     private volatile boolean hasAskedTheStore;
     private volatile boolean countsWhatTheStoreHad;
+    private volatile long pledgeableHeight;
     private volatile ArchiveStatus status = ArchiveStatus.UNKNOWN;
 
     /// @param scanBytesPerSecond the least pace of the scan for damage
@@ -80,6 +82,7 @@ public final class Upkeep {
         this.keeping = new Chore(() -> new DiskLoop(platform, "custody"), this::keep, () -> 0);
         this.writes = new StoreHealth(clock::nanoTime);
         this.scans = new StoreHealth(clock::nanoTime);
+        this.inventory = new Inventory(segments, platform.disk().folder("sealed-index"));
     }
 
     /// Also refreshes the holdings.
@@ -96,8 +99,18 @@ public final class Upkeep {
         }
         status = statusOf(sealed);
         boolean hadAsked = hasAskedTheStore;
+        long seenBefore = inventory.seenHeight();
         store.publish();
         countsWhatTheStoreHad = hadAsked;
+        boolean isOutOfReach = sealed.storedBytes() > 0 && scans.failure() != null;
+        long seen = isOutOfReach ? 0 : Math.min(seenBefore, inventory.seenHeight());
+        pledgeableHeight = Math.min(store.holdings().completeHeight(), seen);
+    }
+
+    /// For an archive, the height up to which it holds every block, has seen the sealed ones, and can reach them. Any
+    /// thread.
+    public long pledgeableHeight() {
+        return pledgeableHeight;
     }
 
     /// Whether to fetch missing blocks from peers: not before the store has been asked for them, and not while
@@ -137,7 +150,9 @@ public final class Upkeep {
                     segments,
                     objects == null
                             ? null
-                            : new StoredCatalogue(segments, objects, owner.name, owner.domain, owner.identity),
+                            : new StoredCatalogue(
+                                    segments, inventory, objects, owner.name, owner.domain, owner.identity),
+                    settings.retention() == StorageSettings.Retention.ARCHIVE ? inventory : null,
                     new DamageScan(
                             segments, platform.disk().folder("sealed-index"), scanBytesPerSecond, clock.nanoTime()),
                     writes,

@@ -51,15 +51,15 @@ final class Keeper {
                 disk.open(ARCHIVE_MARKER).close();
                 disk.sync();
             }
-            if (disk.list().contains(ARCHIVE_MARKER)) retention = Retention.ARCHIVE;
-            else retention = context.follower().audits() ? Retention.PRUNE : settings.retention();
+            if (context.follower().audits()) retention = Retention.PRUNE;
+            else retention = disk.list().contains(ARCHIVE_MARKER) ? Retention.ARCHIVE : settings.retention();
             var owner = new Upkeep.Owner(
                     context.self().name(), context.follower().epochs().domain(), identity);
             upkeep = new Upkeep(
                     context.platform(),
                     store,
                     context.follower().archive(),
-                    settings,
+                    settings.withRetention(retention, settings.tailBytes()),
                     owner,
                     context.settings().replyBytes());
         });
@@ -80,8 +80,9 @@ final class Keeper {
 
     @Nullable
     Pledge ownPledge() {
-        if (retention != Retention.ARCHIVE) return null;
-        long height = store.holdings().completeHeight();
+        Upkeep started = upkeep;
+        if (started == null || retention != Retention.ARCHIVE) return null;
+        long height = started.pledgeableHeight();
         if (own == null || own.height() != height)
             own = pledges.sign(identity, context.self().name(), height);
         return own;

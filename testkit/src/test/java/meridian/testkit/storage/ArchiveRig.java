@@ -33,8 +33,8 @@ public final class ArchiveRig implements Platform, Loop {
     static final Signer IDENTITY = Ed25519.SCHEME.signer(new byte[32]);
     private static final int LOG_SEGMENT_BYTES = 6000;
 
-    final BlockStore store;
-    final Archive archive;
+    public final BlockStore store;
+    public final Archive archive;
     final Upkeep upkeep;
 
     private final Disk disk;
@@ -52,9 +52,23 @@ public final class ArchiveRig implements Platform, Loop {
     }
 
     ArchiveRig(Genesis genesis, Disk disk, @Nullable ObjectStore objects, Signer identity, int logSegmentBytes) {
+        this(genesis, disk, objects, identity, logSegmentBytes, StorageSettings.Retention.KEEP);
+    }
+
+    static ArchiveRig pledging(Genesis genesis, Disk disk, @Nullable ObjectStore objects) {
+        return new ArchiveRig(genesis, disk, objects, IDENTITY, LOG_SEGMENT_BYTES, StorageSettings.Retention.ARCHIVE);
+    }
+
+    private ArchiveRig(
+            Genesis genesis,
+            Disk disk,
+            @Nullable ObjectStore objects,
+            Signer identity,
+            int logSegmentBytes,
+            StorageSettings.Retention retention) {
         this.disk = disk;
         this.objects = objects;
-        var settings = new StorageSettings(StorageSettings.Retention.KEEP, logSegmentBytes, 0, 0);
+        var settings = new StorageSettings(retention, logSegmentBytes, 0, 0);
         store = new BlockStore(this, settings, _ -> {});
         archive = new Archive(this, store);
         archive.open(EpochChain.of(genesis, Ed25519.SCHEME));

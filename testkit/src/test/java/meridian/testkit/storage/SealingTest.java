@@ -43,7 +43,7 @@ class SealingTest {
     private final SimBucket bucket = new SimBucket(dice.fork());
 
     /// A node's blocks as the release left them.
-    private record Released(Genesis genesis, Volume volume, List<byte[]> records) {
+    record Released(Genesis genesis, Volume volume, List<byte[]> records) {
         ArchiveRig open(@Nullable ObjectStore store) {
             return new ArchiveRig(genesis, volume.disk(), store);
         }
@@ -253,6 +253,10 @@ class SealingTest {
     }
 
     private Released released(String release) throws IOException {
+        return released(release, dice);
+    }
+
+    static Released released(String release, Dice dice) throws IOException {
         var volume = new Volume(dice.fork());
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + ".zip"))) {
             for (String part : List.of("blocks", "block-index", "backfill", "epochs")) {
