@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,6 +17,8 @@ import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
@@ -26,9 +32,15 @@ import org.jspecify.annotations.Nullable;
 /// and nor is what lies in an object store.
 ///
 /// @param contents what its first check found, which every later one must find too; null until it is sealed
-record Backup(Path folder, List<String> files, @Nullable String contents) {
+/// @param node whose data it is; null until it is sealed, and in a backup of version 1
+record Backup(
+        Path folder,
+        List<String> files,
+        @Nullable String contents,
+        @Nullable String node) {
     private static final String LIST = "backup.txt";
-    private static final String FORMAT = "meridian-node-backup/1 ";
+    private static final String FORMAT = "meridian-node-backup/2";
+    private static final String FIRST_FORMAT = "meridian-node-backup/1";
     private static final String SEALED = "sealed";
     private static final String SEALED_INDEX = "sealed-index";
     private static final List<String> FOLDERS = List.of(
@@ -37,20 +49,27 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     /// Release 1.0.0 left an empty file named `spare` in the folder of a node with no seat.
     private static final Set<String> OF_THIS_NODE_ALONE = Set.of(FolderLock.FILE_NAME, "spare");
 
+    /// The files at the top of a data folder that are true of every node. The others, such as an archive's promise, are
+    /// restored only to the node that wrote them.
+    private static final Pattern OF_EVERY_NODE = Pattern.compile(".*/.*|(format|ledger|heap)-.*");
+
+    /// The files that no check of the blocks and the state reads whole.
+    private static final Pattern DIGESTED = Pattern.compile("(epochs|annals|evidence)/.*");
+
     private static final Pattern FILE = Pattern.compile("(" + String.join("/|", FOLDERS) + ")[\\w-][\\w.-]*");
 
-    /// Copies `data` to `folder`, which must not exist.
+    /// Copies `data` to `folder`, which must be empty or missing.
     ///
     /// @param earlier a backup whose unchanged files are shared by hard links instead of being copied again
     static Backup make(Path data, Path folder, @Nullable Backup earlier) throws IOException {
-        if (Files.exists(folder)) throw new CommandFailure(folder + " exists already");
         if (!Files.isDirectory(data)) throw new CommandFailure("there is no data folder " + data);
+        FolderLock.requireWhole(data);
         var copy = new FolderCopy(data, folder, earlier == null ? null : earlier.folder);
         for (String part : FOLDERS) {
             copy.update(part, worthCopying(data, part));
             if (part.equals(SEALED_INDEX)) catchUpWithSealing(data, copy);
         }
-        return new Backup(folder, copy.files(), null);
+        return new Backup(folder, copy.files(), null, null);
     }
 
     /// The sealed segments came first, since they take longest. More have been sealed or uploaded meanwhile.
@@ -60,8 +79,9 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
     }
 
     /// Writes the list, without which the folder is no backup.
-    void seal(Hash ledger, String found) throws IOException {
-        var lines = Stream.concat(Stream.of(FORMAT + ledger, found), files.stream());
+    void seal(Hash ledger, String name, String found) throws IOException {
+        var lines = Stream.concat(
+                Stream.of(String.join(" ", FORMAT, ledger.toString(), name, digest()), found), files.stream());
         DurableFiles.replace(
                 folder.resolve(LIST), lines.collect(joining("\n", "", "\n")).getBytes(UTF_8));
     }
@@ -74,45 +94,54 @@ record Backup(Path folder, List<String> files, @Nullable String contents) {
         List<String> lines = new String(Files.readAllBytes(folder.resolve(LIST)), UTF_8)
                 .lines()
                 .toList();
-        if (lines.size() < 2 || !lines.getFirst().startsWith(FORMAT)) {
-            throw new CommandFailure(folder + " is damaged, or of a newer format than " + FORMAT.strip());
+        List<String> head =
+                lines.size() < 2 ? List.of() : List.of(lines.getFirst().split(" ", -1));
+        boolean isFirstFormat = head.size() == 2 && head.getFirst().equals(FIRST_FORMAT);
+        if (!isFirstFormat && (head.size() != 4 || !head.getFirst().equals(FORMAT))) {
+            throw new CommandFailure(folder + " is damaged, or of a newer format than " + FORMAT);
         }
-        if (!lines.getFirst().equals(FORMAT + ledger))
-            throw new CommandFailure(folder + " is a backup of another ledger");
+        if (!head.get(1).equals(ledger.toString())) throw new CommandFailure(folder + " is a backup of another ledger");
         List<String> files = lines.subList(2, lines.size());
         for (String file : files) {
             if (!FILE.matcher(file).matches()) throw new CommandFailure(folder + " lists the foreign file " + file);
             if (!Files.isRegularFile(folder.resolve(file))) throw new CommandFailure(folder + " has lost " + file);
         }
-        return new Backup(folder, files, lines.get(1));
+        var backup = new Backup(folder, files, lines.get(1), isFirstFormat ? null : head.get(2));
+        if (!isFirstFormat && !backup.digest().equals(head.get(3))) {
+            throw new CommandFailure(
+                    "the backup " + folder + " is not sound: its epochs, annals or evidence have changed");
+        }
+        return backup;
     }
 
-    /// Copies the files into an empty data folder.
-    void copyTo(Path data) throws IOException {
+    private String digest() throws IOException {
+        var all = new Writer();
+        for (String file : files.stream().filter(DIGESTED.asMatchPredicate()).toList()) {
+            MessageDigest digest = Sha256.newDigest();
+            try (var sink = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
+                Files.copy(folder.resolve(file), sink);
+            }
+            all.text(file).raw(digest.digest());
+        }
+        return Hash.of(Sha256.newDigest().digest(all.toBytes())).toString();
+    }
+
+    /// Copies what may be true of the node of this name into its empty data folder.
+    void copyTo(Path data, String name) throws IOException {
         var progress = new Progress();
         for (String part : FOLDERS) SecretFiles.createFolder(data.resolve(part));
         for (String file : files) {
-            DurableFiles.copy(folder.resolve(file), data.resolve(file));
+            if (name.equals(node) || OF_EVERY_NODE.matcher(file).matches())
+                DurableFiles.copy(folder.resolve(file), data.resolve(file));
             progress.report(() -> "Restoring " + file);
         }
     }
 
-    /// Fills an empty folder so that a node's code can open it and leave the backup as it is. That code writes only
-    /// to the newest file of each log, so those are copied and the others linked.
-    void mirrorIn(Path scratch) throws IOException {
-        for (String part : FOLDERS) {
-            Files.createDirectories(scratch.resolve(part));
-            List<String> inPart = files.stream()
-                    .filter(file ->
-                            file.substring(0, Math.max(0, file.indexOf('/'))).equals(part))
-                    .sorted()
-                    .toList();
-            for (String file : inPart) {
-                Path original = folder.resolve(file).toAbsolutePath();
-                if (file.equals(inPart.getLast())) DurableFiles.copy(original, scratch.resolve(file));
-                else Files.createSymbolicLink(scratch.resolve(file), original);
-            }
-        }
+    /// Those that a backup of this folder would have.
+    static List<String> filesIn(Path data) throws IOException {
+        var files = new ArrayList<String>();
+        for (String part : FOLDERS) files.addAll(worthCopying(data, part));
+        return files;
     }
 
     private static List<String> worthCopying(Path data, String part) throws IOException {

@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.node.NodeSettings;
-import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
@@ -27,7 +26,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
-import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /// Checks a backup by starting a node's own pipeline on it, with no network. That checks the snapshot against its
 /// certificate and replays the later blocks up to the last certificate. Every older block in it is read for its
@@ -47,23 +46,29 @@ final class BackupCheck {
     /// Says what a sound backup holds, and fails with the first fault otherwise.
     static String run(Backup backup, Genesis genesis, NodeSettings settings) throws IOException {
         PIPELINE.setLevel(Level.WARNING);
-        byte[] opening = Files.readAllBytes(settings.openingBalances());
-        Path scratch = Files.createTempDirectory("meridian-backup-check");
         var check = new BackupCheck(backup);
-        try (var platform = new ThreadPlatform((_, _) -> {}, FileDisk.at(scratch), check::fail)) {
-            backup.mirrorIn(scratch);
+        try (var files = new UnchangedFolder(backup.folder(), backup.files());
+                var platform = new ThreadPlatform((_, _) -> {}, files.disk(), check::fail)) {
             check.start(new Follower(
                     platform,
                     genesis,
                     Ed25519.SCHEME,
                     settings.name(),
                     FollowerSettings.defaults(),
-                    () -> OpeningBalances.fromBytes(opening)));
+                    () -> check.openingIn(settings.openingBalances())));
             return check.summary.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof CommandFailure failure ? failure : e;
-        } finally {
-            PathUtils.deleteDirectory(scratch);
+        }
+    }
+
+    /// Only a backup with no sound snapshot needs them.
+    private @Nullable OpeningBalances openingIn(Path file) {
+        try {
+            return OpeningBalances.fromBytes(Files.readAllBytes(file));
+        } catch (IOException e) {
+            fail("it has no sound snapshot, and the opening balances cannot be read: " + e);
+            return null;
         }
     }
 

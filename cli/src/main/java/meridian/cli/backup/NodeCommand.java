@@ -2,10 +2,7 @@ package meridian.cli.backup;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
-import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -13,7 +10,6 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.node.NodeSettings;
 import meridian.protocol.genesis.Genesis;
-import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,9 +58,7 @@ public final class NodeCommand extends CommandGroup {
             throws IOException {
         var ledger = target.genesis().hash();
         Backup since = earlier == null ? null : Backup.open(earlier, ledger);
-        Backup backup = Backup.make(target.settings().data(), target.folder, since);
-        String contents = target.check(backup);
-        backup.seal(ledger, contents);
+        String contents = NodeBackups.make(target.settings(), target.genesis(), target.folder, since);
         Terminal.out().println(target.folder + " holds " + contents);
     }
 
@@ -82,15 +76,7 @@ public final class NodeCommand extends CommandGroup {
             })
     void restore(@Mixin Target target) throws IOException {
         Backup backup = Backup.open(target.folder, target.genesis().hash());
-        Path data = target.settings().data();
-        try (var _ = FolderLock.acquire(data);
-                Stream<Path> present = Files.list(data)) {
-            if (present.anyMatch(file -> !file.endsWith(FolderLock.FILE_NAME))) {
-                throw new CommandFailure(data + " is not empty: move it away first");
-            }
-            String contents = target.check(backup);
-            backup.copyTo(data);
-            Terminal.out().println(data + " holds " + contents);
-        }
+        NodeSettings settings = target.settings();
+        Terminal.out().println(settings.data() + " holds " + NodeBackups.restore(backup, settings, target.genesis()));
     }
 }

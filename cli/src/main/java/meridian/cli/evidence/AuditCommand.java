@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.cli.backup.UnchangedFolder;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.node.NodeSettings;
-import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
         description = {
             "Replay a stored history from the genesis with no help from any node, and name the first height that is wrong.",
             "It checks every certificate and batch signature, executes every block and compares every root.",
-            "The node must be stopped; or give a backup of its data folder."
+            "The node must be stopped; or give a backup of its data folder. Neither is changed."
         })
 public final class AuditCommand implements Subcommand {
     private static final Parallel ALL_CORES =
@@ -70,9 +70,9 @@ public final class AuditCommand implements Subcommand {
         Path folder = data == null ? settings.data() : data;
         if (!Files.isDirectory(folder)) throw new CommandFailure("there is no data folder " + folder);
         Genesis genesis = Genesis.fromJson(Files.readAllBytes(settings.genesis()));
-        try (var _ = FolderLock.acquire(folder);
-                var platform =
-                        new ThreadPlatform((_, _) -> {}, FileDisk.at(folder), settings.openObjectStore(), _ -> {})) {
+        try (var _ = FolderLock.acquireToRead(folder);
+                var files = UnchangedFolder.of(folder);
+                var platform = new ThreadPlatform((_, _) -> {}, files.disk(), settings.openObjectStore(), _ -> {})) {
             var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
             var archive = new Archive(platform, store);
             archive.open(EpochChain.of(genesis, Ed25519.SCHEME));
@@ -81,14 +81,7 @@ public final class AuditCommand implements Subcommand {
                     checkpoint == null ? Optional.empty() : checkpoint.load(store.epochs(), ALL_CORES);
             Ledger ledger = resumed.isPresent() ? resumed.get() : atGenesis(genesis, settings);
             if (resumed.isPresent()) Terminal.note("Heights 1 to " + ledger.height() + " were audited before");
-            new AuditRun(store, archive, ledger, ALL_CORES, checkpoint).toTheEnd();
-            Terminal.out()
-                    .println("Heights 1 to %s are sound: %s operations in %s batches, leading to the state root %s."
-                            .formatted(
-                                    ledger.height(),
-                                    ledger.operationCount(),
-                                    ledger.batchCount(),
-                                    ledger.commit().stateRoot()));
+            Terminal.out().println(new AuditRun(store, archive, ledger, ALL_CORES, checkpoint).toTheEnd());
         }
         return 0;
     }

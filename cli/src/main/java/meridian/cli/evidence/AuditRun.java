@@ -6,12 +6,17 @@ import java.util.Optional;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
+import meridian.protocol.proof.Anchor;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.archive.Archive;
 import meridian.replica.audit.Alarm;
 import meridian.replica.audit.Auditor;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.Parallel;
+import meridian.replica.ledger.RootSchedule;
+import meridian.replica.storage.Anchors;
 import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.ChainView;
 import meridian.replica.storage.HeightRange;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +47,56 @@ final class AuditRun {
         this.savedHeight = ledger.height();
     }
 
+    /// Says what is sound. Blocks above the last certificate are replayed too, but anyone could have made those.
+    ///
     /// @throws CommandFailure at the first height that is wrong or cannot be read
-    void toTheEnd() {
+    String toTheEnd() {
         List<HeightRange> ranges = store.holdings().ranges();
         if (ranges.isEmpty()) throw new CommandFailure("the data folder holds no blocks");
         long last = ranges.getLast().last();
         requireSameHistory(last);
-        // Only a height that a certificate vouches for can be a checkpoint.
-        auditTo(store.newestHeight());
+        long certified = Anchors.newest(archive.blocks(), last)
+                .map(certificate -> certificate.statement().height())
+                .orElse(store.newestHeight());
+        long reachable = ranges.stream()
+                .filter(range -> range.contains(ledger.height() + 1))
+                .mapToLong(HeightRange::last)
+                .findFirst()
+                .orElse(0);
+        auditTo(lastRootedUpTo(Math.min(certified, reachable)));
         save();
+        auditTo(certified);
+        long sound = ledger.height();
+        String verdict = "Heights 1 to %s are sound: %s operations in %s batches, leading to the state root %s."
+                .formatted(
+                        sound,
+                        ledger.operationCount(),
+                        ledger.batchCount(),
+                        ledger.commit().stateRoot());
         auditTo(last);
-        if (auditor.certifiedHeight() < last) {
-            Terminal.note("No stored certificate vouches for the heights above " + auditor.certifiedHeight());
+        if (sound == 0) throw new CommandFailure("no stored certificate vouches for the newest heights");
+        if (sound < last) Terminal.note("No stored certificate vouches for the heights above " + sound);
+        return verdict;
+    }
+
+    /// Only a state whose commit covers the balances can be checked when it is loaded. At least one in eight does.
+    private long lastRootedUpTo(long last) {
+        long height = last;
+        while (height > ledger.height() && !isRooted(height)) height--;
+        return height;
+    }
+
+    private boolean isRooted(long height) {
+        try {
+            ChainView chain = archive.chain();
+            return chain.block(height)
+                    .flatMap(stored -> chain.resultsAt(height - 1)
+                            .map(parent -> RootSchedule.isRooted(
+                                    stored.block(), parent.commit().timeMillis())))
+                    .orElse(true);
+        } catch (MalformedException _) {
+            // The audit will name it.
+            return true;
         }
     }
 
@@ -74,11 +117,16 @@ final class AuditRun {
 
     private void auditTo(long last) {
         while (auditor.soundHeight() < last) {
-            Optional<Alarm> alarm = auditor.check(recordsFrom(auditor.soundHeight() + 1, last));
+            long next = auditor.soundHeight() + 1;
+            Optional<Alarm> alarm = auditor.check(recordsFrom(next, isSaveDue() ? next : last));
             if (alarm.isPresent()) throw new CommandFailure(alarm.get().describe());
             progress.report(() -> "Audited " + auditor.soundHeight() + " of " + last + " heights");
-            if (System.nanoTime() - savedNanos > BETWEEN_CHECKPOINTS.toNanos()) save();
+            if (isSaveDue()) save();
         }
+    }
+
+    private boolean isSaveDue() {
+        return checkpoint != null && System.nanoTime() - savedNanos > BETWEEN_CHECKPOINTS.toNanos();
     }
 
     private List<byte[]> recordsFrom(long next, long last) {
@@ -96,12 +144,25 @@ final class AuditRun {
                                 + " watchers and nodes that prune keep only recent blocks");
     }
 
+    /// Replaces the last checkpoint only with one that the next audit will accept.
     private void save() {
-        if (checkpoint == null || savedHeight == ledger.height()) return;
-        archive.chain().anchor(ledger.height()).ifPresent(anchor -> {
-            checkpoint.save(ledger, anchor);
-            savedHeight = ledger.height();
-            savedNanos = System.nanoTime();
-        });
+        if (checkpoint == null || savedHeight == ledger.height() || !ledger.isRooted()) return;
+        archive.chain()
+                .anchor(ledger.height())
+                .filter(this::vouchesForTheLedger)
+                .ifPresent(anchor -> {
+                    checkpoint.save(ledger, anchor);
+                    savedHeight = ledger.height();
+                });
+        savedNanos = System.nanoTime();
+    }
+
+    private boolean vouchesForTheLedger(Anchor anchor) {
+        try {
+            store.epochs().verify(anchor.certificate());
+            return anchor.isLinked() && anchor.commit().equals(ledger.commit());
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.DraftFolder;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
@@ -63,10 +64,15 @@ public final class Backups {
 
     /// Moves a gateway's snapshot to a folder that must not exist, and checks the copy.
     public static IndexSummary export(Path snapshot, Path target, Hash ledger, int bank) throws IOException {
-        if (Files.exists(target)) throw new IOException(target + " exists already");
-        copy(snapshot, target);
-        Folders.delete(snapshot);
-        return check(target, ledger, bank);
+        try (var draft = DraftFolder.of(target)) {
+            copy(snapshot, draft.path());
+            IndexSummary summary = check(draft.path(), ledger, bank);
+            draft.publish();
+            return summary;
+        } finally {
+            // Its hard links would keep merged table files on the gateway's disk.
+            Folders.delete(snapshot);
+        }
     }
 
     private static void copy(Path source, Path target) throws IOException {

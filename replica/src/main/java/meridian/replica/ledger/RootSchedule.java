@@ -6,7 +6,7 @@ import meridian.protocol.chain.Block;
 ///
 /// At ordinary rates all do, so no read waits. Under heavy load hashing that tree is most of execution, and
 /// several large blocks change many of the same nodes, so they share one root.
-final class RootSchedule {
+public final class RootSchedule {
     /// About 1,000 transfers.
     private static final int LARGE_BLOCK_BYTES = 48 << 10;
 
@@ -16,7 +16,7 @@ final class RootSchedule {
 
     private RootSchedule() {}
 
-    static boolean isRooted(Block block, long parentMillis) {
+    public static boolean isRooted(Block block, long parentMillis) {
         return block.sizeBytes() < LARGE_BLOCK_BYTES
                 || block.header().timeMillis() / TICK_MILLIS != parentMillis / TICK_MILLIS
                 || block.height() % MAX_HEIGHTS_APART == 0;

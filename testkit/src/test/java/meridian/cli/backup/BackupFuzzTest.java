@@ -20,7 +20,7 @@ class BackupFuzzTest {
             Files.createFile(data.resolve(file));
         }
         Backup good = Backup.make(data, folder.resolve("backup"), null);
-        good.seal(Hash.ZERO, "the state at height 9");
+        good.seal(Hash.ZERO, "core-1", "the state at height 9");
         Path list = good.folder().resolve("backup.txt");
 
         Fuzzer.text(List.of(Files.readAllBytes(list)), CommandFailure.class, input -> {

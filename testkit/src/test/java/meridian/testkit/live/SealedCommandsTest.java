@@ -39,7 +39,7 @@ class SealedCommandsTest {
         String whole = audit().succeeded();
         Path earlier = dir.resolve("earlier");
         DurableFiles.copy(data, earlier);
-        for (Path file : filesIn(earlier.resolve("blocks")).subList(3, 5)) Files.delete(file);
+        for (Path file : filesIn(earlier.resolve("blocks")).stream().skip(3).toList()) Files.delete(file);
         assertFalse(whole.equals(
                 audit("--data", earlier, "--resume", dir.resolve("audits")).succeeded()));
 

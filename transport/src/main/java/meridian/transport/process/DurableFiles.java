@@ -30,7 +30,7 @@ public final class DurableFiles {
         publish(file, content, attributes, ATOMIC_MOVE);
     }
 
-    /// The name under which a file or folder is prepared. What a crash leaves there is of no use.
+    /// The name under which a file is prepared. What a crash leaves there is of no use.
     public static Path draftOf(Path path) {
         Path named = path.toAbsolutePath();
         return named.resolveSibling(named.getFileName() + ".new");
@@ -61,6 +61,15 @@ public final class DurableFiles {
     /// Deletes a file, if it exists, so that no power cut brings it back.
     public static void delete(Path file) throws IOException {
         if (Files.deleteIfExists(file)) sync(folderOf(file));
+    }
+
+    /// Deletes a file or a whole folder, if it exists. It follows no link.
+    public static void deleteTree(Path path) throws IOException {
+        if (!Files.exists(path, NOFOLLOW_LINKS)) return;
+        try (Stream<Path> all = Files.walk(path)) {
+            for (Path each : all.toList().reversed()) Files.delete(each);
+        }
+        sync(folderOf(path));
     }
 
     /// Creates `folder` and its missing parents.

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps a second process out of a data folder. The operating system releases it however the holder ends.
 public final class FolderLock implements AutoCloseable {
@@ -18,6 +19,9 @@ public final class FolderLock implements AutoCloseable {
 
     /// The empty file that marks a folder which this release has written to.
     public static final String FORMAT = "format-3";
+
+    /// The empty file that marks a folder which a restore has not finished filling.
+    public static final String UNFINISHED_RESTORE = "restore-unfinished";
 
     private static final Set<String> KNOWN_FORMATS = Set.of("format-1", "format-2", FORMAT);
 
@@ -37,6 +41,43 @@ public final class FolderLock implements AutoCloseable {
     ///
     /// @throws StartupException if it is in use, unusable, or was written by a newer release
     public static FolderLock acquire(Path folder) {
+        return requireWhole(lock(folder, false), folder);
+    }
+
+    /// The same, also where an earlier restore was cut short.
+    public static FolderLock acquireToRestore(Path folder) {
+        return lock(folder, false);
+    }
+
+    /// Keeps writers out of a folder, and changes nothing in it. Null if no process has ever locked it.
+    public static @Nullable FolderLock acquireToRead(Path folder) throws IOException {
+        if (Files.exists(folder.resolve(FILE_NAME))) return requireWhole(lock(folder, true), folder);
+        requireKnownFormat(folder);
+        requireWhole(folder);
+        return null;
+    }
+
+    /// For those who read a folder without locking it.
+    ///
+    /// @throws StartupException if a restore into the folder is under way or was cut short
+    public static void requireWhole(Path folder) {
+        if (!Files.exists(folder.resolve(UNFINISHED_RESTORE))) return;
+        throw new StartupException(
+                "unfinished_restore",
+                "a restore into " + folder + " did not finish: run it again, or empty the folder");
+    }
+
+    private static FolderLock requireWhole(FolderLock lock, Path folder) {
+        try {
+            requireWhole(folder);
+            return lock;
+        } catch (StartupException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    private static FolderLock lock(Path folder, boolean isShared) {
         try {
             SecretFiles.createFolder(folder);
             requireKnownFormat(folder);
@@ -44,8 +85,8 @@ public final class FolderLock implements AutoCloseable {
             if (!HELD.add(file)) throw inUse(folder);
             boolean locked = false;
             try {
-                FileChannel channel = FileChannel.open(file, CREATE, WRITE);
-                locked = channel.tryLock() != null;
+                FileChannel channel = isShared ? FileChannel.open(file) : FileChannel.open(file, CREATE, WRITE);
+                locked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
                 if (locked) return new FolderLock(file, channel);
                 channel.close();
                 throw inUse(folder);
