@@ -1,17 +1,24 @@
 package meridian.gateway.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 
 /// Keeps a bank's [SaltKeys] beside its payment key, a line for each. Where there is no such file, the secret is
 /// derived from the payment key, so gateways that share that key agree with no further step. The file is what lets the
-/// secret outlive the key.
+/// secret outlive the key. A key that replaces another has the same lines in its own file, for a gateway that gets
+/// nothing else.
 public final class SaltFile {
     private static final System.Logger LOG = System.getLogger(SaltFile.class.getName());
     private static final String PREFIX = "meridian-salt/1 ";
@@ -28,18 +35,7 @@ public final class SaltFile {
         } catch (StartupException e) {
             LOG.log(Level.INFO, "cannot write " + file + "; 'bank rotate-key payment' will, when it is needed");
         }
-        if (!isKept(file)) return new SaltKeys(List.of(derivedFrom(paymentKey)));
-        try {
-            List<Hash> secrets = SecretFiles.read(file)
-                    .lines()
-                    .filter(line -> !line.isBlank())
-                    .map(SaltFile::secretIn)
-                    .toList();
-            MalformedException.require(!secrets.isEmpty(), "it has no secret");
-            return new SaltKeys(secrets);
-        } catch (MalformedException e) {
-            throw new StartupException("bad_key_file", file + ": " + e.getMessage());
-        }
+        return new SaltKeys(secretsOf(bank, paymentKey));
     }
 
     /// Makes the file if it is missing. Call it before the payment key is replaced.
@@ -47,7 +43,47 @@ public final class SaltFile {
         Path file = beside(bank, paymentKey);
         if (isKept(file)) return;
         var _ = file.toFile().delete();
-        SecretFiles.create(file, PREFIX + derivedFrom(paymentKey));
+        SecretFiles.create(file, linesOf(secretsOf(bank, paymentKey)));
+    }
+
+    /// Puts the secrets into the key's own file. Call it once the payment key has been replaced.
+    public static void attach(String bank, Path paymentKey) throws IOException {
+        String text = keyLine(paymentKey) + "\n" + linesOf(secretsOf(bank, paymentKey)) + "\n";
+        DurableFiles.replace(paymentKey, text.getBytes(UTF_8), SecretFiles.ownerOnly());
+    }
+
+    private static List<Hash> secretsOf(String bank, Path paymentKey) {
+        Path file = beside(bank, paymentKey);
+        var secrets = new LinkedHashSet<Hash>();
+        if (isKept(file)) {
+            secrets.addAll(secretsIn(file, 0));
+            if (secrets.isEmpty()) throw new StartupException("bad_key_file", file + ": it has no secret");
+        }
+        secrets.addAll(secretsIn(paymentKey, 1));
+        // Another gateway may have been given this key alone, and seal with that.
+        secrets.add(derivedFrom(paymentKey));
+        return List.copyOf(secrets);
+    }
+
+    private static List<Hash> secretsIn(Path file, int skippedLines) {
+        try {
+            return SecretFiles.read(file)
+                    .lines()
+                    .skip(skippedLines)
+                    .filter(line -> !line.isBlank())
+                    .map(SaltFile::secretIn)
+                    .toList();
+        } catch (MalformedException e) {
+            throw new StartupException("bad_key_file", file + ": " + e.getMessage());
+        }
+    }
+
+    private static String linesOf(List<Hash> secrets) {
+        return secrets.stream().map(secret -> PREFIX + secret).collect(joining("\n"));
+    }
+
+    private static String keyLine(Path paymentKey) {
+        return SecretFiles.read(paymentKey).lines().findFirst().orElse("");
     }
 
     /// A crash can leave it empty.
@@ -60,7 +96,7 @@ public final class SaltFile {
     }
 
     private static Hash derivedFrom(Path paymentKey) {
-        return Sha256.of("pacs.008-secret/1", out -> out.text(SecretFiles.read(paymentKey)));
+        return Sha256.of("pacs.008-secret/1", out -> out.text(keyLine(paymentKey)));
     }
 
     private static Hash secretIn(String line) {

@@ -34,9 +34,23 @@ class SaltFileTest {
     }
 
     @Test
+    void aRotatedKeyTakesTheSecretToAGatewayThatGetsOnlyTheKey(@TempDir Path writer, @TempDir Path fresh)
+            throws IOException {
+        Path key = newKeyIn(writer);
+        Seal seal = SaltFile.open("B01", key).seal(CONTENT);
+        var rotated = KeyFile.read(newKeyIn(writer)).key();
+        SaltFile.attach("B01", key);
+
+        Path copy = Files.copy(key, fresh.resolve("key"));
+        assertEquals(rotated, KeyFile.read(copy).key());
+        assertEquals(seal, SaltFile.open("B01", copy).seal(CONTENT));
+        assertEquals(seal, SaltFile.open("B01", newKeyIn(fresh)).seal(CONTENT));
+    }
+
+    @Test
     void aGatewayThatLacksTheSecretSaysSoAndRejectsNothing(@TempDir Path old, @TempDir Path fresh) throws IOException {
         var from = new AccountId(0, 1);
-        var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null, null);
+        var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null, null, "");
         Seal seal = SaltFile.open("B01", newKeyIn(old)).seal(CONTENT);
         var stored = new Operation.Transfer(sent.id(), from, from, 5, Operation.NO_DEADLINE, seal.reference(), false);
         var applied = Answer.certified(Outcome.APPLIED, 7, 0, true, Basis.COMMIT);

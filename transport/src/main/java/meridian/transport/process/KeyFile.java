@@ -9,6 +9,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 
 /// One private key in a file that only its owner can read: a line of `meridian-key/1` and the seed in hexadecimal.
+/// Further lines are for secrets that must travel with the key.
 public final class KeyFile {
     private static final String PREFIX = "meridian-key/1 ";
 
@@ -28,7 +29,7 @@ public final class KeyFile {
     }
 
     public static Signer read(Path file) {
-        String line = SecretFiles.read(file);
+        String line = SecretFiles.read(file).lines().findFirst().orElse("");
         try {
             MalformedException.require(line.startsWith(PREFIX), "it does not begin with " + PREFIX.strip());
             String seed = line.substring(PREFIX.length());
