@@ -1,33 +1,12 @@
 package meridian.cli.payment;
 
 import java.math.BigDecimal;
-import java.time.Duration;
-import java.util.List;
-import meridian.client.Answer;
-import meridian.client.Turn;
-import org.jspecify.annotations.Nullable;
 
 /// The transfers of a file that has been read whole, in its order.
-interface PaymentFile {
-    int size();
-
+interface PaymentFile extends Rows {
     /// Of all amounts as they were written, invalid rows included.
     BigDecimal total();
 
     /// As it is shown.
     Order order(int row);
-
-    /// Why the ledger cannot take it, or null.
-    @Nullable
-    String whyInvalid(int row);
-
-    /// The bank whose gateway answers for it, or null if it is invalid and there is no more to say.
-    @Nullable
-    String bankToAsk(int row);
-
-    /// Whether it and the next row both apply, or neither does.
-    boolean isLinked(int row);
-
-    /// Makes one attempt, and returns an answer for each of these rows. Several threads may call it.
-    List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException;
 }

@@ -44,7 +44,7 @@ final class Submission {
 
     private static final Answer UNANSWERED = Answer.uncertified(Status.PENDING, "gateway_unreachable");
 
-    private final PaymentFile transfers;
+    private final Rows transfers;
     private final Duration patience;
     private final ObjIntConsumer<Answer> finished;
     private final AtomicLong answered = new AtomicLong();
@@ -57,7 +57,7 @@ final class Submission {
 
     /// @param patience a bank's transfers are given up once this has passed without progress
     /// @param finished gets every row with its last answer, in the file's order and on the caller's thread
-    Submission(PaymentFile transfers, Duration patience, ObjIntConsumer<Answer> finished) {
+    Submission(Rows transfers, Duration patience, ObjIntConsumer<Answer> finished) {
         this.transfers = transfers;
         this.patience = patience;
         this.finished = finished;
@@ -67,6 +67,11 @@ final class Submission {
     /// Finishes every row with nothing sent.
     void rehearse() {
         finishWhile(_ -> true);
+    }
+
+    /// Leaves every row pending, an invalid one too, since it is not known what an earlier run made of it.
+    void giveUp() {
+        for (; finishedRows < transfers.size(); finishedRows++) finished.accept(NOT_SENT, finishedRows);
     }
 
     /// Finishes every row, whatever fails along the way, and the early ones while the later ones are being sent.

@@ -9,11 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.OwnNodes;
@@ -94,7 +97,7 @@ public final class SubmitCommand implements Subcommand {
         });
         try {
             if (dryRun) submission.rehearse();
-            else send(submission, cluster);
+            else send(submission, cluster, xml, spellings);
             Terminal.out().flush();
         } catch (OutputFailure e) {
             throw dryRun ? e : e.advising("rows may have been paid, so submit the file again for their outcomes");
@@ -141,9 +144,24 @@ public final class SubmitCommand implements Subcommand {
                 + messages.getFirst().id() + others;
     }
 
-    private void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
+    private void send(Submission submission, Cluster cluster, @Nullable TransferXml xml, Spellings spellings)
+            throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            submission.run(bank -> new BankGateway(cluster, http, bank, certificate.await()));
+            Function<String, BankGateway> gateways = bank -> new BankGateway(cluster, http, bank, certificate.await());
+            if (xml == null || askEarlierBanks(xml, cluster, spellings, gateways)) submission.run(gateways);
+            else submission.giveUp();
         }
+    }
+
+    private boolean askEarlierBanks(
+            TransferXml xml, Cluster cluster, Spellings spellings, Function<String, BankGateway> gateways)
+            throws IOException, InterruptedException {
+        var banks = new TreeMap<Integer, String>();
+        for (Entry gateway : cluster.gateways()) {
+            int index = spellings.bankIndex(gateway.bank());
+            if (index >= 0) banks.put(index, gateway.bank());
+        }
+        return new EarlierBanks(xml, cluster.genesis().roster())
+                .ask(banks, gateways, Duration.ofSeconds(timeoutSeconds));
     }
 }

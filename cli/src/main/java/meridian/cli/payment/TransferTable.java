@@ -1,6 +1,5 @@
 package meridian.cli.payment;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.BitSet;
@@ -30,8 +29,11 @@ final class TransferTable {
     /// A row whose id was cancelled to make its rejection final is shown with the reason for that.
     void print(Answer given, int row) {
         String whyInvalid = transfers.whyInvalid(row);
-        boolean isInvalid = whyInvalid != null && (isDryRun || given.status() == Status.CANCELLED);
-        Answer answer = isInvalid ? Answer.uncertified(Status.INVALID, requireNonNull(whyInvalid)) : given;
+        Answer answer = given;
+        if (isDryRun && whyInvalid != null) answer = Answer.uncertified(Status.INVALID, whyInvalid);
+        if (given.status() == Status.CANCELLED && !given.reason().isEmpty()) {
+            answer = Answer.uncertified(Status.INVALID, given.reason());
+        }
         if (isCopy(answer)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
         Order order = transfers.order(row);
         boolean isValid = isDryRun && answer.status().isOpen();

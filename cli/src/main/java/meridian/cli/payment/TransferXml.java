@@ -10,9 +10,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.csv.Spellings;
@@ -24,6 +27,7 @@ import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Document.Unhandled;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.InstructionJson;
+import meridian.gateway.iso.InstructionJson.Extras;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
@@ -52,6 +56,12 @@ final class TransferXml implements PaymentFile {
     /// For each row, that of its first twin, or else its own.
     private final int[] firstTwins;
 
+    /// For each row, the bank that answers for it, or a negative number.
+    private final int[] banks;
+
+    /// The accounts of the rows that an earlier directory had paid from or to others.
+    private final Map<Integer, Extras> storedAccounts = new ConcurrentHashMap<>();
+
     private volatile boolean keepsSalts;
 
     private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings) {
@@ -59,6 +69,7 @@ final class TransferXml implements PaymentFile {
         this.payments = payments;
         this.spellings = spellings;
         salts = new AtomicReferenceArray<>(payments.size());
+        banks = payments.stream().mapToInt(Payment::payerBank).toArray();
         firstTwins = new int[payments.size()];
         var latest = new HashMap<UUID, Integer>();
         for (int row = 0; row < payments.size(); row++) {
@@ -81,7 +92,14 @@ final class TransferXml implements PaymentFile {
     private Instruction instructionFor(int bank, int row) {
         Payment payment = payments.get(row);
         Instruction read = payment.instruction();
-        return payment.payerBank() == bank ? read : read.atAnotherBank(payment.payerBank() >= 0);
+        if (banks[row] != bank) return read.atAnotherBank(banks[row] >= 0);
+        return payment.payerBank() == bank ? read : read.asQuestion();
+    }
+
+    /// Has this bank answer for a row, since it settled that under an earlier directory. Call it before sending.
+    void leaveTo(int bank, int row) {
+        banks[row] = bank;
+        firstTwins[row] = row;
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
@@ -139,10 +157,11 @@ final class TransferXml implements PaymentFile {
     public Order order(int row) {
         Message.Transaction written = payments.get(row).transaction();
         Instruction read = payments.get(row).instruction();
+        Extras stored = storedAccounts.get(row);
         return new Order(
                 written.id(),
-                account(read.from(), written.debtor()),
-                account(read.to(), written.creditor()),
+                stored != null ? stored.from() : account(read.from(), written.debtor()),
+                stored != null ? stored.to() : account(read.to(), written.creditor()),
                 read.amount() > 0
                         ? spellings.format(read.amount())
                         : written.amount().toPlainString());
@@ -161,8 +180,7 @@ final class TransferXml implements PaymentFile {
     /// Also for an invalid row: a rejection must be certified, and an earlier run may have paid it.
     @Override
     public @Nullable String bankToAsk(int row) {
-        int bank = payments.get(row).payerBank();
-        return bank < 0 ? null : spellings.banks().get(bank);
+        return banks[row] < 0 ? null : spellings.banks().get(banks[row]);
     }
 
     @Override
@@ -173,7 +191,7 @@ final class TransferXml implements PaymentFile {
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         int[] sent = withFirstTwins(rows);
-        List<Answer> answers = post(gateway, payments.get(rows[0]).payerBank(), sent, turn, wait);
+        List<Answer> answers = post(gateway, banks[rows[0]], sent, turn, wait);
         return Arrays.stream(rows)
                 .mapToObj(row -> answers.get(Arrays.binarySearch(sent, row)))
                 .toList();
@@ -181,23 +199,27 @@ final class TransferXml implements PaymentFile {
 
     private List<Answer> post(BankGateway gateway, int bank, int[] rows, Turn turn, Duration wait)
             throws InterruptedException {
+        BankGateway.Body body = body(rows, row -> instructionFor(bank, row));
+        return gateway.send(body, turn, wait, outcomes -> {
+            var next = Arrays.stream(rows).iterator();
+            InstructionJson.readExtras(outcomes, extras -> {
+                int row = next.nextInt();
+                if (banks[row] != bank) return;
+                if (keepsSalts && !extras.salt().isEmpty()) salts.set(row, extras.salt());
+                if (!extras.to().isEmpty()) storedAccounts.put(row, extras);
+            });
+        });
+    }
+
+    BankGateway.Body body(int[] rows, IntFunction<Instruction> instructions) {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
-            for (int row : rows) {
-                InstructionJson.write(json, instructionFor(bank, row), spellings::format, spellings.decimals());
-            }
+            for (int row : rows)
+                InstructionJson.write(json, instructions.apply(row), spellings::format, spellings.decimals());
             json.writeEndArray();
         }
-        var body = new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
-        return gateway.send(body, turn, wait, outcomes -> {
-            var next = Arrays.stream(rows).iterator();
-            if (!keepsSalts) return;
-            InstructionJson.readSalts(outcomes, salt -> {
-                int row = next.nextInt();
-                if (!salt.isEmpty() && payments.get(row).payerBank() == bank) salts.set(row, salt);
-            });
-        });
+        return new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
     }
 
     /// Call it before sending, if a report will be written.

@@ -2,16 +2,21 @@ package meridian.gateway.api;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import meridian.client.Status;
+import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.InstructionJson;
+import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
@@ -45,12 +50,42 @@ final class IsoRoutes {
     private static CompletionStage<Response> pay(Call call) {
         Document document = Pacs008.read(new ByteArrayInputStream(call.request().body()), Orders.MAX_ELEMENTS);
         List<Payment> payments = translate(call, document);
-        List<Instruction> instructions =
-                payments.stream().map(Payment::instruction).toList();
-        return settle(call, instructions, Rejecting.ALL, settlements -> {
+        List<Instruction> instructions = payments.stream()
+                .map(payment -> instructionAt(call.gateway().bank(), payment))
+                .toList();
+        Function<List<Settlement>, Response> report = settlements -> {
             var body = new ByteArrayOutputStream(1024);
             Pacs002.write(body, document.unhandled(), payments, settlements);
             return Response.of(200, XML, body.toByteArray());
+        };
+        List<Instruction> foreign = instructions.stream()
+                .filter(each -> each.obstacle() == Obstacle.FOREIGN_ACCOUNT)
+                .toList();
+        if (foreign.isEmpty()) return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
+        long startNanos = System.nanoTime();
+        return settler(call)
+                .settle(foreign, Rejecting.ALL, null, call.await(), call.writeTimeout())
+                .thenCompose(found -> {
+                    if (isAnyHeld(foreign, found)) {
+                        Duration left = call.writeTimeout().minusNanos(System.nanoTime() - startNanos);
+                        return settle(
+                                call, instructions, Rejecting.ALL, left.isNegative() ? Duration.ZERO : left, report);
+                    }
+                    if (found.stream().noneMatch(each -> each.answer().status().isOpen()))
+                        throw Invalid.foreignAccount();
+                    throw new UnavailableException(
+                            "a debtor is at another bank, and this one cannot tell yet whether it has paid");
+                });
+    }
+
+    /// The debtor may have moved since this bank settled its transaction. A cancel by the bank itself says nothing of
+    /// a payment that was never its own.
+    private static boolean isAnyHeld(List<Instruction> foreign, List<Settlement> found) {
+        return IntStream.range(0, foreign.size()).anyMatch(i -> {
+            Settlement each = found.get(i);
+            boolean isPlainCancel =
+                    each.answer().status() == Status.CANCELLED && each.salt().isEmpty();
+            return foreign.get(i).isHeldBy(each.answer()) && !isPlainCancel;
         });
     }
 
@@ -61,22 +96,22 @@ final class IsoRoutes {
                 call,
                 instructions,
                 Rejecting.PERMANENT,
-                settlements ->
-                        Response.json(200, json -> InstructionJson.writeOutcomes(json, instructions, settlements)));
+                call.writeTimeout(),
+                settlements -> Response.json(
+                        200,
+                        json -> InstructionJson.writeOutcomes(
+                                json, instructions, settlements, call.gateway().roster())));
     }
 
     private static CompletionStage<Response> settle(
             Call call,
             List<Instruction> instructions,
             Rejecting rejecting,
+            Duration timeout,
             Function<List<Settlement>, Response> render) {
-        var settler = new Settler(
-                call.gateway(),
-                call.tenant().saltKeys(),
-                System::nanoTime,
-                call.request().thread());
         long startNanos = System.nanoTime();
-        return settler.settle(instructions, rejecting, call.turn(), call.await(), call.writeTimeout())
+        return settler(call)
+                .settle(instructions, rejecting, call.turn(), call.await(), timeout)
                 .thenApply(settlements -> {
                     call.tenant()
                             .countAnswers(
@@ -88,17 +123,25 @@ final class IsoRoutes {
                 });
     }
 
-    /// Another bank's payment may yet apply through that bank's gateway, so no status would be true of it here.
+    private static Settler settler(Call call) {
+        return new Settler(
+                call.gateway(),
+                call.tenant().saltKeys(),
+                System::nanoTime,
+                call.request().thread());
+    }
+
+    /// Another bank's payment may yet apply through that bank's gateway, so this one must not reject it.
+    private static Instruction instructionAt(int bank, Payment payment) {
+        boolean isForeign = payment.payerBank() >= 0 && payment.payerBank() != bank;
+        return isForeign ? payment.instruction().asQuestion() : payment.instruction();
+    }
+
     private static List<Payment> translate(Call call, Document document) {
         var genesis = call.gateway().genesis();
         Directory directory = call.tenant().directory().under(call.gateway().roster());
         var translator = new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
-        List<Payment> payments = translator.translate(document.messages());
-        for (Payment payment : payments) {
-            if (payment.payerBank() >= 0
-                    && payment.payerBank() != call.gateway().bank()) throw Invalid.foreignAccount();
-        }
-        return payments;
+        return translator.translate(document.messages());
     }
 
     private static CompletionStage<Response> reload(Call call) {

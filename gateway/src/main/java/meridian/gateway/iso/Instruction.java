@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
+import meridian.client.Answer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param amount in minor units, or 0 if the ledger cannot express it
 /// @param obstacle null if it can be sent as a transfer
 /// @param firstTwin if it is one of several [Twins], the id of the first
+/// @param identifiers if its id is the first that is derived from them, its identifiers, a line for each; else empty
 public record Instruction(
         UUID id,
         Hash content,
@@ -22,10 +24,11 @@ public record Instruction(
         long amount,
         long deadlineMs,
         @Nullable Obstacle obstacle,
-        @Nullable UUID firstTwin) {
+        @Nullable UUID firstTwin,
+        String identifiers) {
     /// What settles it: a transfer, or with an obstacle a cancel.
     public Operation operation(Seal seal) {
-        if (obstacle != null) return new Operation.Cancel(id, seal.reference());
+        if (obstacle != null) return new Operation.Cancel(id, seal.rejecting(obstacle));
         return new Operation.Transfer(
                 id, requireNonNull(from), requireNonNull(to), amount, deadlineMs, seal.reference(), false);
     }
@@ -33,10 +36,34 @@ public record Instruction(
     /// What a bank that does not pay this first twin sends in its place, to learn whose ids the later ones are.
     public Instruction atAnotherBank(boolean isPayerKnown) {
         Obstacle found = isPayerKnown ? Obstacle.PAID_BY_ANOTHER_BANK : Obstacle.UNKNOWN_PAYER_BANK;
-        return new Instruction(id, content, null, null, amount, deadlineMs, found, firstTwin);
+        return new Instruction(id, content, null, null, amount, deadlineMs, found, firstTwin, identifiers);
+    }
+
+    /// What asks a bank whether it has this transaction from the time of another directory. It uses no id up.
+    public Instruction asQuestion() {
+        return new Instruction(
+                id, content, null, null, amount, deadlineMs, Obstacle.FOREIGN_ACCOUNT, isFirstTwin() ? id : null, "");
+    }
+
+    /// Whether a bank's answer to [#asQuestion] shows that it has.
+    public boolean isHeldBy(Answer answer) {
+        return switch (answer.status()) {
+            case APPLIED, DECLINED -> true;
+            // Any bank that pays a later twin cancels the first id.
+            case CANCELLED ->
+                !isFirstTwin()
+                        || !(answer.reason().isEmpty()
+                                || answer.reason().equals(Obstacle.PAID_BY_ANOTHER_BANK.label()));
+            case INVALID -> answer.reason().endsWith(Likeness.ALREADY_APPLIED);
+            case CONFLICT, PENDING, REFUSED -> false;
+        };
+    }
+
+    boolean isFirstTwin() {
+        return id.equals(firstTwin);
     }
 
     Instruction with(Obstacle found) {
-        return new Instruction(id, content, from, to, amount, deadlineMs, found, firstTwin);
+        return new Instruction(id, content, from, to, amount, deadlineMs, found, firstTwin, identifiers);
     }
 }

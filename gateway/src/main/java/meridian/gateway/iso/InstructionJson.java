@@ -1,7 +1,7 @@
 package meridian.gateway.iso;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,6 +14,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -26,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// with a file that is too large for one request or has several banks' payments.
 public final class InstructionJson {
     private static final List<String> FIELDS =
-            List.of("id", "content", "from", "to", "amount", "deadline_ms", "obstacle", "first_twin");
+            List.of("id", "content", "from", "to", "amount", "deadline_ms", "obstacle", "first_twin", "identifiers");
 
     private InstructionJson() {}
 
@@ -51,27 +52,42 @@ public final class InstructionJson {
         }
     }
 
-    /// An ordinary outcome for each, with its `salt` if it has one.
-    public static void writeOutcomes(JsonGenerator json, List<Instruction> instructions, List<Settlement> settlements) {
+    /// An ordinary outcome for each, with its `salt` if it has one, and the stored accounts if they differ.
+    public static void writeOutcomes(
+            JsonGenerator json, List<Instruction> instructions, List<Settlement> settlements, Roster roster) {
         json.writeStartArray();
         for (int i = 0; i < settlements.size(); i++) {
             Settlement settlement = settlements.get(i);
             json.writeStartObject();
             OutcomeJson.writeFields(json, instructions.get(i).id().toString(), settlement.answer());
             if (!settlement.salt().isEmpty()) json.writeStringProperty("salt", settlement.salt());
+            if (settlement.stored() != null) {
+                json.writeStringProperty("from", nameOf(settlement.stored().from(), roster));
+                json.writeStringProperty("to", nameOf(settlement.stored().to(), roster));
+            }
             json.writeEndObject();
         }
         json.writeEndArray();
     }
 
-    /// Passes on the salt of each outcome, or an empty string.
-    public static void readSalts(byte[] outcomes, Consumer<String> salts) {
+    /// A declined transfer may name a bank that does not exist.
+    private static String nameOf(AccountId account, Roster roster) {
+        return account.format(
+                roster.hasBank(account.bank()) ? roster.bank(account.bank()).name() : "?");
+    }
+
+    /// What [#writeOutcomes] adds to an ordinary outcome. Each is empty if it is absent.
+    public record Extras(String salt, String from, String to) {}
+
+    public static void readExtras(byte[] outcomes, Consumer<Extras> each) {
         try (JsonParser json = JsonMapper.shared().createParser(outcomes)) {
-            String salt = "";
+            var texts = new HashMap<String, String>();
             for (JsonToken token; (token = json.nextToken()) != null; ) {
-                if (token == JsonToken.START_OBJECT) salt = "";
-                else if (token == JsonToken.END_OBJECT) salts.accept(salt);
-                else if (token == JsonToken.VALUE_STRING && "salt".equals(json.currentName())) salt = json.getString();
+                if (token == JsonToken.VALUE_STRING) texts.put(json.currentName(), json.getString());
+                if (token != JsonToken.END_OBJECT) continue;
+                each.accept(new Extras(
+                        texts.getOrDefault("salt", ""), texts.getOrDefault("from", ""), texts.getOrDefault("to", "")));
+                texts.clear();
             }
         }
     }
@@ -90,6 +106,9 @@ public final class InstructionJson {
         if (instruction.obstacle() != null)
             json.writeStringProperty("obstacle", instruction.obstacle().label());
         if (instruction.firstTwin() != null) json.writeStringProperty("first_twin", "" + instruction.firstTwin());
+        if (!instruction.identifiers().isEmpty() && instruction.identifiers().length() <= Fields.MAX_TEXT_LENGTH) {
+            json.writeStringProperty("identifiers", instruction.identifiers());
+        }
         json.writeEndObject();
     }
 
@@ -106,7 +125,8 @@ public final class InstructionJson {
                 isWhole || fields.has("amount") ? words.amount(fields.text("amount")) : 0,
                 fields.has("deadline_ms") ? fields.number("deadline_ms") : Operation.NO_DEADLINE,
                 obstacle,
-                fields.has("first_twin") ? Vocabulary.id(fields.text("first_twin")) : null);
+                fields.has("first_twin") ? Vocabulary.id(fields.text("first_twin")) : null,
+                fields.has("identifiers") ? fields.text("identifiers") : "");
     }
 
     private static Hash content(String hex) {
@@ -120,9 +140,7 @@ public final class InstructionJson {
     private static @Nullable Obstacle obstacle(Fields fields) {
         if (!fields.has("obstacle")) return null;
         String label = fields.text("obstacle");
-        return Arrays.stream(Obstacle.values())
-                .filter(obstacle -> obstacle.label().equals(label))
-                .findFirst()
+        return Obstacle.labelled(label)
                 .orElseThrow(() -> new Invalid("wrong_type", "'" + label + "' is not an obstacle"));
     }
 }

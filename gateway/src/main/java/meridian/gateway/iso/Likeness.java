@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import java.util.OptionalInt;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -17,7 +18,10 @@ final class Likeness {
     /// Pending: the transfer was sealed with a secret that this gateway lacks.
     private static final String SALT_KEY_MISSING = "salt_key_missing";
 
-    private static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
+    /// Ends the reason of a transaction that cannot be mapped, and may be what release 1.0.0 paid under its id.
+    static final String ALREADY_APPLIED = ", but this id has already applied";
+
+    static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
 
     private Likeness() {}
 
@@ -28,7 +32,7 @@ final class Likeness {
             when transfer.amount() == sent.amount() ->
                 transfer.reference().isEmpty()
                         ? judgeUnsealed(sent, transfer, outcome)
-                        : judgeSealed(sent, transfer.reference(), outcome, keys);
+                        : withAccounts(judgeSealed(sent, transfer.reference(), outcome, keys), sent, transfer);
             case Operation.Cancel cancel ->
                 cancel.reference().isEmpty()
                         ? new Settlement(replayed(outcome, outcome.reason()), "")
@@ -42,25 +46,48 @@ final class Likeness {
         if (keyId.isEmpty()) return DUPLICATE;
         Seal seal = keys.sealWith(keyId.getAsInt(), sent.content());
         if (seal == null) return Settlement.uncertified(Status.PENDING, SALT_KEY_MISSING);
-        // The accounts may differ, as the directory may have changed since.
-        if (!seal.reference().equals(stored)) return DUPLICATE;
-        return new Settlement(replayed(outcome, outcome.reason()), seal.salt());
+        if (!seal.matches(stored)) return DUPLICATE;
+        String reason = outcome.status() == Status.CANCELLED ? whyRejected(sent, stored) : outcome.reason();
+        return new Settlement(replayed(outcome, reason), seal.salt());
+    }
+
+    /// A rejection from before 3.0.0 has no reason, so the present one is all there is.
+    private static String whyRejected(Instruction sent, Reference stored) {
+        return Seal.reasonIn(stored)
+                .or(() -> Optional.ofNullable(sent.obstacle()).filter(Obstacle::canReject))
+                .map(Obstacle::label)
+                .orElse("");
+    }
+
+    /// The directory may have changed since.
+    private static Settlement withAccounts(Settlement found, Instruction sent, Operation.Transfer stored) {
+        boolean areAsSent = stored.from().equals(sent.from()) && stored.to().equals(sent.to());
+        return areAsSent || found.salt().isEmpty() ? found : new Settlement(found.answer(), found.salt(), stored);
+    }
+
+    /// Whether a settlement stands only if release 1.0.0 made the transfer. Any later one would have sealed it.
+    static boolean restsOnFirstRelease(Settlement found) {
+        String reason = found.answer().reason();
+        return reason.equals(Settlement.CONTENT_NOT_COMPARED) || reason.endsWith(ALREADY_APPLIED);
     }
 
     /// Release 1.0.0 stored no more of a transaction than its accounts and its amount.
+    static boolean couldBe(Instruction sent, Operation.Transfer unsealed) {
+        return unsealed.amount() == sent.amount()
+                && !unsealed.linked()
+                && unsealed.deadlineMs() == Operation.NO_DEADLINE
+                && sent.obstacle() != Obstacle.NO_PAYER_ACCOUNT
+                && sent.obstacle() != Obstacle.NO_PAYEE_ACCOUNT
+                && mayBe(sent.from(), unsealed.from())
+                && mayBe(sent.to(), unsealed.to());
+    }
+
     private static Settlement judgeUnsealed(Instruction sent, Operation.Transfer stored, Answer outcome) {
-        Obstacle obstacle = sent.obstacle();
-        boolean couldBeIt = !stored.linked()
-                && stored.deadlineMs() == Operation.NO_DEADLINE
-                && obstacle != Obstacle.NO_PAYER_ACCOUNT
-                && obstacle != Obstacle.NO_PAYEE_ACCOUNT
-                && mayBe(sent.from(), stored.from())
-                && mayBe(sent.to(), stored.to());
-        if (!couldBeIt) return DUPLICATE;
+        if (!couldBe(sent, stored)) return DUPLICATE;
         if (!outcome.isApplied()) return new Settlement(replayed(outcome, outcome.reason()), "");
         if (sent.from() == null || sent.to() == null) {
             return Settlement.uncertified(
-                    Status.INVALID, requireNonNull(obstacle).label() + ", but this id has already applied");
+                    Status.INVALID, requireNonNull(sent.obstacle()).label() + ALREADY_APPLIED);
         }
         return new Settlement(replayed(outcome, Settlement.CONTENT_NOT_COMPARED), "");
     }

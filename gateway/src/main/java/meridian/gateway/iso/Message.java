@@ -19,6 +19,7 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
     /// @param content the hash of all that it says, which a true resend has too
     /// @param amount the interbank settlement amount, with the decimals that were written
     /// @param firstTwin if it is one of several [Twins], the id of the first
+    /// @param identifiers see [Instruction]
     public record Transaction(
             UUID id,
             Hash content,
@@ -29,10 +30,21 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
             Period period,
             Party debtor,
             Party creditor,
-            @Nullable UUID firstTwin) {
+            @Nullable UUID firstTwin,
+            String identifiers) {
         Transaction asTwin(UUID first, Hash withTwins) {
             return new Transaction(
-                    id, withTwins, references, currency, amount, settlementDate, period, debtor, creditor, first);
+                    id,
+                    withTwins,
+                    references,
+                    currency,
+                    amount,
+                    settlementDate,
+                    period,
+                    debtor,
+                    creditor,
+                    first,
+                    identifiers);
         }
     }
 

@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import static java.util.stream.Collectors.joining;
+
 import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -22,7 +24,6 @@ import meridian.gateway.iso.Message.Transaction;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.crypto.Sha256;
 import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ final class MessageReader {
     private final XMLStreamReader2 xml;
     private final int maxTransactions;
     private final Map<Field, String> values = new EnumMap<>(Field.class);
-    private final Map<List<String>, List<Integer>> placesByIdentifiers = new HashMap<>();
+    private final Map<String, List<Integer>> placesByIdentifiers = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Content content = new Content();
@@ -145,8 +146,10 @@ final class MessageReader {
                 text(Field.INSTRUCTION_ID), text(Field.END_TO_END_ID), text(Field.TRANSACTION_ID), text(Field.UETR));
         BigDecimal amount = decimal(Field.AMOUNT);
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
+        String identifiers = references.uetr().isEmpty() ? identifiers(references) : "";
+        int place = identifiers.isEmpty() ? 0 : takePlace(identifiers);
         transactions.add(new Transaction(
-                references.uetr().isEmpty() ? derivedId(references) : uetr(references.uetr()),
+                place > 0 ? Ids.derived(identifiers, place) : uetr(references.uetr()),
                 finishContent(sharedTerms, date, references),
                 references,
                 currency,
@@ -169,7 +172,8 @@ final class MessageReader {
                         Field.CREDITOR_AGENT,
                         Field.CREDITOR_IBAN,
                         Field.CREDITOR_ACCOUNT),
-                null));
+                null,
+                place == 1 ? identifiers : ""));
         OF_TRANSACTION.forEach(values::remove);
     }
 
@@ -211,23 +215,21 @@ final class MessageReader {
 
     /// Only identifiers go in. With an amount or a time, a resend that differs in one would be paid again, where now
     /// it is a conflict. Transactions that share all their identifiers are told apart by their order.
-    private UUID derivedId(References references) {
-        var identifiers = Stream.of(
+    private String identifiers(References references) {
+        return Stream.of(
                         required(Field.MESSAGE_ID),
                         references.instruction(),
                         references.endToEnd(),
                         references.transaction())
                 // A system on the way may have changed how an accent or a space is encoded.
                 .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
-                .toList();
+                .collect(joining("\n"));
+    }
+
+    private int takePlace(String identifiers) {
         List<Integer> places = placesByIdentifiers.computeIfAbsent(identifiers, _ -> new ArrayList<>(1));
         places.add(transactions.size());
-        Hash hash = Sha256.of("pacs.008-id/1", out -> {
-            identifiers.forEach(out::text);
-            out.u32(places.size());
-        });
-        // Version 8, so that it can never equal a UETR, which is version 4.
-        return new UUID((hash.a() & ~0xF000L) | 0x8000L, (hash.b() & ~(1L << 62)) | Long.MIN_VALUE);
+        return places.size();
     }
 
     private UUID uetr(String text) {

@@ -1,36 +1,59 @@
 package meridian.gateway.iso;
 
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 
 /// Why a transaction that was read cannot become a transfer on this ledger.
 public enum Obstacle {
-    WRONG_CURRENCY("AM03", true),
-    ZERO_AMOUNT("AM01", true),
+    WRONG_CURRENCY(1, "AM03", true),
+    ZERO_AMOUNT(2, "AM01", true),
     /// Finer than the currency's minor unit, or too large.
-    INVALID_AMOUNT("AM12", true),
-    NO_PAYER_ACCOUNT("AC02", true),
-    NO_PAYEE_ACCOUNT("AC03", true),
+    INVALID_AMOUNT(3, "AM12", true),
+    NO_PAYER_ACCOUNT(4, "AC02", true),
+    NO_PAYEE_ACCOUNT(5, "AC03", true),
     /// The settlement date is no date, or a time to settle by, or from, has no date or no offset from UTC.
-    UNCLEAR_SETTLEMENT_TIME("DT01", true),
+    UNCLEAR_SETTLEMENT_TIME(6, "DT01", true),
     /// It is one of several [Twins], and their ids belong to another message.
-    ID_REUSED("AM05", true),
+    ID_REUSED(7, "AM05", true),
     /// It is the first of several [Twins], and another bank pays it.
-    PAID_BY_ANOTHER_BANK("NARR", true),
+    PAID_BY_ANOTHER_BANK(8, "NARR", true),
     /// It is one of several [Twins], and the first has left its id unused, for any message to take.
-    FIRST_TWIN_INVALID("", false),
-    NOT_YET_DUE("", false),
-    CONTROL_SUM_MISMATCH("AM10", false),
-    UNKNOWN_PAYER_BANK("DNOR", false),
-    UNKNOWN_PAYEE_BANK("CNOR", false),
-    UNKNOWN_PAYER_ACCOUNT("AC02", false),
-    UNKNOWN_PAYEE_ACCOUNT("AC03", false);
+    FIRST_TWIN_INVALID(0, "", false),
+    /// Another bank pays it by the directory as it is now, so this one only says whether it has the transaction.
+    FOREIGN_ACCOUNT(0, "", false),
+    NOT_YET_DUE(0, "", false),
+    CONTROL_SUM_MISMATCH(9, "AM10", false),
+    UNKNOWN_PAYER_BANK(10, "DNOR", false),
+    UNKNOWN_PAYEE_BANK(11, "CNOR", false),
+    UNKNOWN_PAYER_ACCOUNT(12, "AC02", false),
+    UNKNOWN_PAYEE_ACCOUNT(13, "AC03", false);
 
+    private final int number;
     private final String code;
     private final boolean permanent;
 
-    Obstacle(String code, boolean permanent) {
+    Obstacle(int number, String code, boolean permanent) {
+        this.number = number;
         this.code = code;
         this.permanent = permanent;
+    }
+
+    static Optional<Obstacle> labelled(String label) {
+        return Arrays.stream(values())
+                .filter(each -> each.label().equals(label))
+                .findFirst();
+    }
+
+    static Optional<Obstacle> numbered(int number) {
+        return Arrays.stream(values())
+                .filter(each -> each.canReject() && each.number == number)
+                .findFirst();
+    }
+
+    /// What the ledger stores for it in a rejection's [Seal], so it never changes.
+    int number() {
+        return number;
     }
 
     /// The ISO 20022 status reason, if it [#canReject].

@@ -49,7 +49,7 @@ public final class Pacs002 {
         Answer answer = settlement.answer();
         References original = payment.transaction().references();
         UUID id = payment.transaction().id();
-        Verdict verdict = Verdict.of(payment.instruction().obstacle(), answer);
+        Verdict verdict = Verdict.of(answer);
         xml.open("TxInfAndSts").text("StsId", Ids.compact(id));
         xml.open("OrgnlGrpInf")
                 .text("OrgnlMsgId", payment.message().id())

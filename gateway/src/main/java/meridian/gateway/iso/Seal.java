@@ -1,7 +1,9 @@
 package meridian.gateway.iso;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.OptionalInt;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -9,13 +11,14 @@ import meridian.protocol.operation.Reference;
 
 /// Binds a transaction's content to its transfer. The reference is a tag, the id of the key that the salt came from,
 /// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a
-/// guess at the message without the salt.
+/// guess at the message without the salt. In a rejection the tag also holds the reason, which a resend must get again.
 ///
 /// @param salt in hexadecimal
 public record Seal(Reference reference, String salt) {
     public static final int SALT_BYTES = 16;
 
     private static final short TAG = 0x0801;
+    private static final byte REJECTION = 0x09;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
 
     static Seal of(int keyId, byte[] salt, Hash content) {
@@ -23,6 +26,24 @@ public record Seal(Reference reference, String salt) {
         var bytes = ByteBuffer.allocate(Reference.MAX_BYTES).putShort(TAG).putInt(keyId);
         bytes.put(hash.encoded(), 0, HASH_BYTES);
         return new Seal(Reference.of(bytes.array()), HexFormat.of().formatHex(salt));
+    }
+
+    /// The reference of the cancel that rejects this content.
+    Reference rejecting(Obstacle reason) {
+        var bytes = ByteBuffer.wrap(reference.bytes());
+        return Reference.of(bytes.put(REJECTION).put((byte) reason.number()).array());
+    }
+
+    /// Whether a stored seal is this one, be it a transfer's or a rejection's.
+    boolean matches(Reference stored) {
+        int end = Reference.MAX_BYTES;
+        return Arrays.equals(reference.bytes(), Short.BYTES, end, stored.bytes(), Short.BYTES, end);
+    }
+
+    /// Of a stored seal. Empty for a transfer's, and for a rejection from before 3.0.0.
+    static Optional<Obstacle> reasonIn(Reference stored) {
+        byte[] bytes = stored.bytes();
+        return bytes[0] == REJECTION ? Obstacle.numbered(bytes[1]) : Optional.empty();
     }
 
     /// Whether a reference was made of this content and this salt.
@@ -36,7 +57,8 @@ public record Seal(Reference reference, String salt) {
     /// Empty if the reference is no seal.
     static OptionalInt keyIdOf(Reference reference) {
         var bytes = ByteBuffer.wrap(reference.bytes());
-        boolean isSeal = bytes.remaining() == Reference.MAX_BYTES && bytes.getShort() == TAG;
+        if (bytes.remaining() != Reference.MAX_BYTES) return OptionalInt.empty();
+        boolean isSeal = bytes.getShort() == TAG || reasonIn(reference).isPresent();
         return isSeal ? OptionalInt.of(bytes.getInt()) : OptionalInt.empty();
     }
 }

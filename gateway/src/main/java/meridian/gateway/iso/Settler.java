@@ -6,7 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -36,9 +39,6 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
 
     private static final String UNAVAILABLE = "unavailable";
 
-    /// An outcome never changes, so it matters not how fresh a read of it is.
-    private static final long ANY_HEIGHT = 1;
-
     private static final int FETCHED_AT_ONCE = 256;
 
     /// Which transactions with an obstacle are rejected. The rest are answered `invalid`, and keep their ids.
@@ -47,21 +47,35 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
         ALL,
         PERMANENT;
 
-        private boolean covers(Obstacle obstacle) {
-            return obstacle.isPermanent() || (this == ALL && obstacle.canReject());
+        private boolean submits(Instruction instruction) {
+            Obstacle obstacle = instruction.obstacle();
+            return obstacle == null || obstacle.isPermanent() || (this == ALL && obstacle.canReject());
         }
     }
 
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
-        long deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
+        var ledger = new LedgerReads(this, timeout);
         Twins.Round round = (some, own) -> {
-            var attempt = new Attempt(this, some, rejecting, deadlineNanos);
-            return gateway.submit(attempt.operations(), own, await, attempt.timeLeft())
+            var attempt = new Attempt(this, some, rejecting, ledger);
+            return gateway.submit(attempt.operations(), own, await, ledger.timeLeft())
                     .thenComposeAsync(attempt::answered, executor);
         };
-        return new Twins(instructions, turn, round).settle();
+        return new UnsealedTwins(ledger, instructions)
+                .guarded(rejecting::submits)
+                .thenCompose(guarded -> new Twins(guarded, turn, round).settle())
+                .exceptionallyAsync(
+                        failure -> Collections.nCopies(instructions.size(), unavailable(failure)), executor);
+    }
+
+    private static Settlement unavailable(Throwable failure) {
+        if (failure.getCause() instanceof UnavailableException) return pending(UNAVAILABLE);
+        throw new IllegalStateException("the owner of an id could not be read", failure);
+    }
+
+    private static Settlement pending(String reason) {
+        return Settlement.uncertified(Status.PENDING, reason);
     }
 
     private static final class Attempt {
@@ -69,16 +83,16 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
         private final Gateway gateway;
         private final List<Instruction> instructions;
         private final Rejecting rejecting;
-        private final long deadlineNanos;
+        private final LedgerReads ledger;
         private final String[] salts;
         private final Settlement[] settlements;
 
-        Attempt(Settler settler, List<Instruction> instructions, Rejecting rejecting, long deadlineNanos) {
+        Attempt(Settler settler, List<Instruction> instructions, Rejecting rejecting, LedgerReads ledger) {
             this.settler = settler;
             this.gateway = settler.gateway;
             this.instructions = instructions;
             this.rejecting = rejecting;
-            this.deadlineNanos = deadlineNanos;
+            this.ledger = ledger;
             salts = new String[instructions.size()];
             settlements = new Settlement[instructions.size()];
         }
@@ -100,47 +114,64 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             for (int i = 0, position = 0; i < instructions.size(); i++) {
                 Answer answer = isSubmitted(instructions.get(i)) ? answers.get(position++) : null;
                 if (answer == null || isAnothers(instructions.get(i), answer)) inDoubt.add(i);
-                else settlements[i] = new Settlement(answer, answer.status().isCertified() ? salts[i] : "");
+                else settlements[i] = asSent(instructions.get(i), answer, salts[i]);
             }
-            return resolve(inDoubt, 0).thenApply(_ -> Arrays.asList(settlements));
+            List<UUID> unsent = instructions.stream()
+                    .filter(each -> !isSubmitted(each))
+                    .map(Instruction::id)
+                    .toList();
+            CompletableFuture<Set<UUID>> used = ledger.usedAmong(unsent, LedgerReads.NEWEST);
+            return resolve(inDoubt, 0, used).thenApply(_ -> Arrays.asList(settlements));
         }
 
-        private CompletableFuture<Void> resolve(List<Integer> inDoubt, int first) {
+        private static Settlement asSent(Instruction sent, Answer answer, String salt) {
+            if (!answer.status().isCertified()) return new Settlement(answer, "");
+            if (sent.obstacle() == null) return new Settlement(answer, salt);
+            String why = sent.obstacle().label();
+            return new Settlement(
+                    new Answer(
+                            answer.status(), why, answer.height(), answer.index(), answer.replayed(), answer.basis()),
+                    salt);
+        }
+
+        private CompletableFuture<Void> resolve(List<Integer> inDoubt, int first, CompletableFuture<Set<UUID>> used) {
             if (first >= inDoubt.size()) return CompletableFuture.allOf();
             CompletableFuture<?>[] some =
                     inDoubt.subList(first, Math.min(first + FETCHED_AT_ONCE, inDoubt.size())).stream()
-                            .map(i -> findOwner(instructions.get(i))
-                                    .exceptionally(Attempt::unavailable)
+                            .map(i -> findOwner(instructions.get(i), used)
+                                    .exceptionally(Settler::unavailable)
                                     .thenAccept(found -> settlements[i] = found))
                             .toArray(CompletableFuture<?>[]::new);
             return CompletableFuture.allOf(some)
-                    .thenComposeAsync(_ -> resolve(inDoubt, first + FETCHED_AT_ONCE), settler.executor);
+                    .thenComposeAsync(_ -> resolve(inDoubt, first + FETCHED_AT_ONCE, used), settler.executor);
         }
 
-        /// What was not submitted gets no final answer from an unused id, so no node is asked to prove that.
-        private CompletableFuture<Settlement> findOwner(Instruction instruction) {
+        /// @param used among the ids that were not submitted
+        private CompletableFuture<Settlement> findOwner(Instruction instruction, CompletableFuture<Set<UUID>> used) {
             if (isSubmitted(instruction)) return consultLedger(instruction);
-            return gateway.known(instruction.id(), timeLeft())
-                    .thenCompose(known ->
-                            known.isPresent() ? consultLedger(instruction) : completedFuture(unused(instruction)));
+            return used.thenCompose(ids ->
+                    ids.contains(instruction.id()) ? consultLedger(instruction) : completedFuture(unused(instruction)));
         }
 
         /// An operation that only waits at this gateway can still be lost, so it makes no duplicate until it is
         /// certified.
         private CompletableFuture<Settlement> consultLedger(Instruction instruction) {
-            return gateway.lookup(instruction.id(), ANY_HEIGHT, timeLeft()).thenCompose(found -> {
+            return ledger.lookup(instruction.id()).thenCompose(found -> {
                 Answer owner = found.answer();
                 if (owner == null) return completedFuture(unused(instruction));
-                if (owner.status().isCertified()) {
-                    return gateway.receiptAt(owner.height(), owner.index(), timeLeft())
-                            .thenApplyAsync(
-                                    receipt -> Likeness.judge(instruction, receipt.operation(), owner, settler.keys),
-                                    settler.executor);
-                }
+                if (owner.status().isCertified()) return compare(instruction, owner);
                 if (owner.reason().equals(Reasons.NOT_THE_WRITER)) return completedFuture(new Settlement(owner, ""));
-                if (timeLeft().isZero()) return completedFuture(pending(Reasons.TIMEOUT));
-                return gateway.certifiedHeight(found.asOf() + 1, timeLeft())
+                if (ledger.timeLeft().isZero()) return completedFuture(pending(Reasons.TIMEOUT));
+                return gateway.certifiedHeight(found.asOf() + 1, ledger.timeLeft())
                         .thenCompose(_ -> consultLedger(instruction));
+            });
+        }
+
+        private CompletableFuture<Settlement> compare(Instruction instruction, Answer owner) {
+            return ledger.operationOf(owner).thenCompose(stored -> {
+                Settlement found = Likeness.judge(instruction, stored, owner, settler.keys);
+                if (!Likeness.restsOnFirstRelease(found)) return completedFuture(found);
+                return ledger.isOfFirstRelease(owner.height()).thenApply(is -> is ? found : Likeness.DUPLICATE);
             });
         }
 
@@ -151,27 +182,13 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
         }
 
         private boolean isSubmitted(Instruction instruction) {
-            Obstacle obstacle = instruction.obstacle();
-            return obstacle == null || rejecting.covers(obstacle);
-        }
-
-        private Duration timeLeft() {
-            return Duration.ofNanos(Math.max(0, deadlineNanos - settler.nanoTime.getAsLong()));
+            return rejecting.submits(instruction);
         }
 
         /// Whether the id is held by another operation than the one that was sent.
         private static boolean isAnothers(Instruction sent, Answer answer) {
             return answer.status() == Status.CONFLICT
                     || (answer.status() == Status.CANCELLED && sent.obstacle() == null);
-        }
-
-        private static Settlement unavailable(Throwable failure) {
-            if (failure.getCause() instanceof UnavailableException) return pending(UNAVAILABLE);
-            throw new IllegalStateException("the owner of an id could not be read", failure);
-        }
-
-        private static Settlement pending(String reason) {
-            return Settlement.uncertified(Status.PENDING, reason);
         }
     }
 }

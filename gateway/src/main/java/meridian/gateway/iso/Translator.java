@@ -49,7 +49,8 @@ public record Translator(Directory directory, String currency, int decimals, lon
                 amount,
                 transaction.period().untilMs(),
                 obstacle,
-                transaction.firstTwin());
+                transaction.firstTwin(),
+                transaction.identifiers());
         return new Payment(message, transaction, payerBank, instruction);
     }
 

@@ -68,7 +68,7 @@ final class Twins {
         var inDoubt = new HashSet<UUID>();
         for (int i = first; i < instructions.size(); i++) {
             Instruction next = instructions.get(i);
-            if (isFirstTwin(next)) inDoubt.add(next.id());
+            if (next.isFirstTwin()) inDoubt.add(next.id());
             else if (inDoubt.contains(next.firstTwin())) return i;
         }
         return instructions.size();
@@ -94,24 +94,27 @@ final class Twins {
 
     private Settlement named(Instruction sent, Settlement settlement) {
         boolean isCancelled = settlement.answer().status() == Status.CANCELLED;
-        return isCancelled && ownerOf(sent) == Owner.ANOTHER_MESSAGE ? DUPLICATE : settlement;
+        boolean isDuplicate = isCancelled && ownerOf(sent) == Owner.ANOTHER_MESSAGE;
+        return isDuplicate || isRejectedAsDuplicate(settlement) ? DUPLICATE : settlement;
+    }
+
+    private static boolean isRejectedAsDuplicate(Settlement settlement) {
+        return settlement.answer().status() == Status.CANCELLED
+                && settlement.answer().reason().equals(Obstacle.ID_REUSED.label());
     }
 
     private void learn(Instruction sent, Settlement settlement) {
-        if (!isFirstTwin(sent)) return;
+        if (!sent.isFirstTwin()) return;
         Status status = settlement.answer().status();
-        if (!settlement.salt().isEmpty()) owners.put(sent.id(), Owner.THIS_MESSAGE);
+        if (!settlement.salt().isEmpty() && !isRejectedAsDuplicate(settlement))
+            owners.put(sent.id(), Owner.THIS_MESSAGE);
         else if (status.isCertified() || status == Status.CONFLICT) owners.put(sent.id(), Owner.ANOTHER_MESSAGE);
         else owners.remove(sent.id());
     }
 
     /// Any but a later twin finds out by itself whose its id is.
     private Owner ownerOf(Instruction instruction) {
-        if (instruction.firstTwin() == null || isFirstTwin(instruction)) return Owner.THIS_MESSAGE;
+        if (instruction.firstTwin() == null || instruction.isFirstTwin()) return Owner.THIS_MESSAGE;
         return owners.getOrDefault(instruction.firstTwin(), Owner.UNDECIDED);
-    }
-
-    private static boolean isFirstTwin(Instruction instruction) {
-        return instruction.id().equals(instruction.firstTwin());
     }
 }

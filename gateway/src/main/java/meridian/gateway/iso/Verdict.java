@@ -1,7 +1,6 @@
 package meridian.gateway.iso;
 
 import meridian.client.Answer;
-import org.jspecify.annotations.Nullable;
 
 /// What a status report says about one transaction: ACSC and RJCT for the final answers of a [Settlement], and PDNG
 /// for the rest.
@@ -14,14 +13,15 @@ record Verdict(String status, String code, String detail) {
     private static final String SETTLED = "ACSC";
     private static final String PENDING = "PDNG";
 
-    static Verdict of(@Nullable Obstacle obstacle, Answer answer) {
+    static Verdict of(Answer answer) {
         return switch (answer.status()) {
             case APPLIED -> new Verdict(SETTLED, "", answer.reason());
             case DECLINED -> new Verdict(REJECTED, codeOfDecline(answer.reason()), answer.reason());
             case CANCELLED ->
-                obstacle == null || !obstacle.canReject()
-                        ? new Verdict(REJECTED, "DS02", "cancelled")
-                        : new Verdict(REJECTED, obstacle.code(), obstacle.label());
+                Obstacle.labelled(answer.reason())
+                        .filter(Obstacle::canReject)
+                        .map(obstacle -> new Verdict(REJECTED, obstacle.code(), obstacle.label()))
+                        .orElse(new Verdict(REJECTED, "DS02", "cancelled"));
             case CONFLICT -> new Verdict(REJECTED, "AM05", answer.reason());
             // A refusal speaks only of one attempt, so it is no rejection.
             case PENDING, REFUSED, INVALID -> new Verdict(PENDING, "", answer.reason());

@@ -9,7 +9,8 @@ import tools.jackson.core.JsonToken;
 /// The fields of one flat JSON object, read straight from the token stream and reused for the next object.
 /// A field that is unknown, repeated or of the wrong type makes the object [Invalid]: it is never ignored.
 public final class Fields {
-    private static final int MAX_TEXT_LENGTH = 256;
+    public static final int MAX_TEXT_LENGTH = 256;
+
     private static final int MAX_DIGITS = 18;
     private static final List<String> FLAGS = List.of("linked");
 

@@ -644,6 +644,8 @@ components:
           type: string
           description: "`attempt`, on a refusal: it speaks for this attempt alone, and another with the id may still apply."
         salt: { type: string, description: "For a pacs.008 transaction that is on the ledger with a seal." }
+        from: { type: string, description: "For a pacs.008 transaction that is on the ledger with other accounts than were sent." }
+        to: { type: string, description: "Given together with `from`." }
         receipt:
           description: Null if it could not be fetched in time. It can still be asked for by id.
           type: [object, "null"]
@@ -701,11 +703,14 @@ components:
         deadline_ms: { type: integer, format: int64 }
         obstacle:
           type: string
-          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed.
+          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has the transaction.
         first_twin:
           type: string
           format: uuid
           description: If its message has others with no UETR and the same identifiers, the id of the first. Send that one earlier in the same request, with the obstacle paid_by_another_bank if it is not this bank's.
+        identifiers:
+          type: string
+          description: If its id is the first that is derived from them, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two.
     Error:
       type: object
       additionalProperties: true

@@ -41,6 +41,6 @@ class TwinsTest {
     private static Instruction twin(int place) {
         var account = new AccountId(0, 1);
         return new Instruction(
-                new UUID(8, place), Hash.ZERO, account, account, 1, Operation.NO_DEADLINE, null, new UUID(8, 0));
+                new UUID(8, place), Hash.ZERO, account, account, 1, Operation.NO_DEADLINE, null, new UUID(8, 0), "");
     }
 }

@@ -2,6 +2,7 @@ package meridian.protocol.message;
 
 import java.util.List;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.BankProof;
@@ -26,7 +27,8 @@ public sealed interface Finding extends Writable {
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
             .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)))
-            .with(7, ResultAt.class, _ -> new ResultAt());
+            .with(7, ResultAt.class, _ -> new ResultAt())
+            .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)));
 
     record Head(BankProof proof) implements Finding {
         @Override
@@ -89,6 +91,13 @@ public sealed interface Finding extends Writable {
     record ResultAt() implements Finding {
         @Override
         public void write(Writer out) {}
+    }
+
+    record HeaderAt(BlockHeader header) implements Finding {
+        @Override
+        public void write(Writer out) {
+            out.put(header);
+        }
     }
 
     /// The roster, and the hash of the rest of the membership state: see [Roster#hashWith].

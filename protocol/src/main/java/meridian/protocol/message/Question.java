@@ -19,7 +19,8 @@ public sealed interface Question extends Writable {
             .with(4, BatchAt.class, in -> new BatchAt(in.u64(), in.u32()))
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
             .with(6, Members.class, in -> new Members(in.u64()))
-            .with(7, ResultAt.class, in -> new ResultAt(in.u64()));
+            .with(7, ResultAt.class, in -> new ResultAt(in.u64()))
+            .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()));
 
     /// The bank's state, its chain head included.
     record Head(long minHeight) implements Question {
@@ -73,6 +74,14 @@ public sealed interface Question extends Writable {
 
     /// The result of one height, for a gateway that has missed its COMMITs and must compare an early certificate.
     record ResultAt(long height) implements Question {
+        @Override
+        public void write(Writer out) {
+            out.u64(height);
+        }
+    }
+
+    /// A block's header, whose version shows whether release 1.0.0 made it.
+    record HeaderAt(long height) implements Question {
         @Override
         public void write(Writer out) {
             out.u64(height);

@@ -46,6 +46,13 @@ final class Findings {
         return Optional.empty();
     }
 
+    static Optional<Found> headerAt(List<byte[]> records) {
+        return records.stream()
+                .findFirst()
+                .map(record -> StoredBlock.decode(record).block().header())
+                .map(header -> new Found(header.height(), new Finding.HeaderAt(header)));
+    }
+
     /// @param state proves where the feed ends at `stateHeight`
     static Optional<Found> feed(List<byte[]> records, long fromHeight, BankProof state, long stateHeight) {
         int bank = state.bank();

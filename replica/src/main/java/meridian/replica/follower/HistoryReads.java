@@ -97,7 +97,14 @@ final class HistoryReads {
     }
 
     void batchAt(Asker asker, Question.BatchAt question) {
-        long height = question.height();
+        inBlock(asker, question.height(), records -> Findings.batchAt(records, question.index()));
+    }
+
+    void headerAt(Asker asker, Question.HeaderAt question) {
+        inBlock(asker, question.height(), Findings::headerAt);
+    }
+
+    private void inBlock(Asker asker, long height, Function<List<byte[]>, Optional<Found>> find) {
         submit(
                 asker.queryId(),
                 BLOCK_BYTES,
@@ -105,7 +112,7 @@ final class HistoryReads {
                         asker,
                         height,
                         (chain, _) -> chain.blocks().read(height, Math.min(height, chain.newestHeight()), 0),
-                        records -> Findings.batchAt(records, question.index()),
+                        find,
                         null));
     }
 

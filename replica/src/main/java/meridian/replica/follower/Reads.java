@@ -132,6 +132,7 @@ public final class Reads implements Part {
                 else read(asker, 1, new BatchRead(asker, at));
             }
             case Question.ResultAt at -> history.resultAt(asker, at);
+            case Question.HeaderAt at -> history.headerAt(asker, at);
         }
     }
 

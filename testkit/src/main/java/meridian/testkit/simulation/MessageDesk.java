@@ -83,6 +83,7 @@ record MessageDesk(World world, int bank) {
                 read.amount(),
                 read.deadlineMs(),
                 isMoved ? null : Obstacle.UNKNOWN_PAYEE_ACCOUNT,
-                read.firstTwin());
+                read.firstTwin(),
+                read.identifiers());
     }
 }

@@ -105,7 +105,7 @@ class IsoApiTest {
                 200,
                 load("bic,COBADEFF,B02\niban,DE89 3704 0044 0532 0130 00,B02-3\naccount,0042,B01-3\n")
                         .status());
-        assertEquals(List.of("RJCT DS02"), statuses(send(early).text()));
+        assertEquals(List.of("RJCT CNOR"), statuses(send(early).text()));
         assertEquals(
                 "bad_directory", load("iban,DE88370400440532013000,B02-4\n").field("error"));
         assertEquals("bad_directory", load("member,B01,B02\n").field("error"));
@@ -121,6 +121,21 @@ class IsoApiTest {
         assertEquals(List.of("ACSC"), statuses(send(late).text()));
         assertEquals(200, load("").status());
         assertEquals("993.00", balance("B01-3"));
+    }
+
+    @Test
+    void aDebtorThatMovesToAnotherBankKeepsItsStatusAtTheFirst() throws Exception {
+        String paid = transaction(randomUUID(), "B01-15", "B02-15", "1").replace(member("B01"), member("SAVINGS"));
+        String unpaid = transaction(randomUUID(), "B01-15", "B02-15", "2").replace(member("B01"), member("SAVINGS"));
+        assertEquals(200, load("member,SAVINGS,B01\n").status());
+        assertStatuses(pacs008("moved", paid), "ACSC");
+
+        assertEquals(200, load("member,SAVINGS,B03\n").status());
+        assertStatuses(pacs008("moved", paid, unpaid), "ACSC", "PDNG");
+        assertEquals(403, send(pacs008("moved", unpaid)).status());
+        assertEquals(403, send(pacs008("moved", named(paid, "Another"))).status());
+        assertEquals(200, load("").status());
+        assertEquals("999.00", balance("B01-15"));
     }
 
     @Test
@@ -193,9 +208,8 @@ class IsoApiTest {
         assertEquals("996.00", balance("B01-12"));
     }
 
-    /// Release 1.0.0 made exactly this transfer of a transaction.
     @Test
-    void anIdThatWasPaidWithNoSealIsComparedByWhatWasStored() throws Exception {
+    void anIdThatJsonPaidWithNoSealIsAnotherPayments() throws Exception {
         UUID id = randomUUID();
         String plain = "{\"id\":\"%s\",\"from\":\"B01-9\",\"to\":\"B02-9\",\"amount\":\"5.00\"}".formatted(id);
         ledger.awaitServing(GATEWAY);
@@ -203,11 +217,7 @@ class IsoApiTest {
                 "applied",
                 ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", plain).field("status"));
 
-        String report =
-                send(pacs008("old", transaction(id, "B01-9", "B02-9", "5"))).text();
-        assertEquals(
-                List.of("ACSC content_not_compared"),
-                select(report, "pacs.002.001.10", "//TxInfAndSts", "concat(TxSts, ' ', */AddtlInf, AcctSvcrRef)"));
+        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "5")), "RJCT AM05");
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-8", "5")), "RJCT AM05");
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "6")), "RJCT AM05");
         assertEquals("995.00", balance("B01-9"));
@@ -229,8 +239,9 @@ class IsoApiTest {
                             .field("status"));
         }
 
-        assertStatuses(paid, "ACSC", "ACSC");
-        assertStatuses(pacs008("unsealed", rent, rent.replace(">1<", ">3<"), wages), "ACSC", "RJCT AM05", "RJCT AM05");
+        assertStatuses(paid, "RJCT AM05", "RJCT AM05");
+        assertStatuses(
+                pacs008("unsealed", rent, rent.replace(">1<", ">3<"), wages), "RJCT AM05", "RJCT AM05", "RJCT AM05");
         assertEquals("997.00", balance("B01-13"));
     }
 

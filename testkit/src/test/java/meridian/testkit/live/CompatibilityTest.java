@@ -43,11 +43,11 @@ import tools.jackson.databind.json.JsonMapper;
 /// What release 1.0.0 wrote must open in every later one. `scripts/make-fixture` recorded the archive, whose keys
 /// guard nothing. Its genesis fixes the cluster's ports, from 13400 on, so test runs on one machine take turns.
 class CompatibilityTest {
-    private static final Path ARCHIVE = Path.of("src/test/fixtures/1.0.0.zip");
+    static final Path ARCHIVE = Path.of("src/test/fixtures/1.0.0.zip");
     private static final Path KILLED_ARCHIVE = Path.of("src/test/fixtures/1.0.0-killed.zip");
-    private static final Path PORTS_LOCK =
+    static final Path PORTS_LOCK =
             Path.of(System.getProperty("java.io.tmpdir"), "meridian-ports-13400-" + System.getProperty("user.name"));
-    private static final UUID PAID = UUID.fromString("00000000-0000-4000-8000-000000000001");
+    static final UUID PAID = UUID.fromString("00000000-0000-4000-8000-000000000001");
 
     @TempDir
     Path dir;

@@ -2,12 +2,16 @@ package meridian.testkit.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.account;
+import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,6 +73,31 @@ class HeldIdsTest {
                         .lines()
                         .count());
         cluster.run("cancel B01", next).failedWith("too late");
+    }
+
+    @Test
+    void aFileIsNotPaidAgainOrMisreportedWhateverBecomesOfTheDirectory(@TempDir Path dir) throws Exception {
+        String twin = transaction(randomUUID(), "B01-5", "B02-5", "1")
+                .replaceAll("<UETR>.*</UETR>", "")
+                .replace(member("B01"), member("SAVINGS"))
+                .replace(account("B01-5"), account("payer"))
+                .replace(account("B02-5"), account("payee"));
+        Path file = Files.writeString(dir.resolve("moved.xml"), pacs008("moved", twin, twin.replace(">1<", ">2<")));
+        list("member,SAVINGS,B01\naccount,payer,B01-5\naccount,payee,B02-5\n");
+        String first = cluster.run("submit", file).succeeded();
+
+        for (String rows : List.of(
+                "member,SAVINGS,B01\naccount,payer,B01-5\naccount,payee,B02-6\n",
+                "member,SAVINGS,B03\naccount,payer,B03-5\naccount,payee,B02-5\n",
+                "")) {
+            list(rows);
+            assertEquals(first, cluster.run("submit", file).succeeded(), rows);
+        }
+        assertEquals("100003.00", cluster.balance("B02-5"));
+    }
+
+    private static void list(String rows) throws IOException {
+        Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + rows);
     }
 
     @Test

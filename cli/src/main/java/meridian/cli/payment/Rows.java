@@ -1,0 +1,26 @@
+package meridian.cli.payment;
+
+import java.time.Duration;
+import java.util.List;
+import meridian.client.Answer;
+import meridian.client.Turn;
+import org.jspecify.annotations.Nullable;
+
+/// What a [Submission] sends, in order.
+interface Rows {
+    int size();
+
+    /// Why the ledger cannot take it, or null.
+    @Nullable
+    String whyInvalid(int row);
+
+    /// The bank whose gateway answers for it, or null if it is invalid and there is no more to say.
+    @Nullable
+    String bankToAsk(int row);
+
+    /// Whether it and the next row both apply, or neither does.
+    boolean isLinked(int row);
+
+    /// Makes one attempt, and returns an answer for each of these rows. Several threads may call it.
+    List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException;
+}

@@ -1,0 +1,108 @@
+package meridian.testkit.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.transaction;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import meridian.gateway.iso.Pacs008;
+import meridian.testkit.KnownBug;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Messages whose ids hold no seal, on the ledger that release 1.0.0 recorded for [CompatibilityTest].
+class UnsealedTransfersTest {
+    private static FileChannel turn;
+    private static LiveCluster cluster;
+    private static Path dir;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        dir = folder;
+        turn = FileChannel.open(CompatibilityTest.PORTS_LOCK, CREATE, WRITE);
+        var _ = turn.lock();
+        cluster = LiveCluster.reopen(
+                CompatibilityTest.unpack(CompatibilityTest.ARCHIVE, dir).dir());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        try (var _ = turn) {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void onlyWhatTheFirstReleasePaidIsSettledWithoutItsContent() throws Exception {
+        UUID later = randomUUID();
+        cluster.run("pay B01-2 B02-2 5.00 --timeout 60 --id", later).succeeded();
+
+        String old = transaction(CompatibilityTest.PAID, "B01-1", "B02-2", "1250");
+        assertEquals(
+                List.of("ACSC", "RJCT AM05"), submit(pacs008("old", old, transaction(later, "B01-2", "B02-2", "5"))));
+    }
+
+    @Test
+    void aLaterTwinThatWasPaidAloneIsNotPaidAgainUnderTheFirstId() throws Exception {
+        payAtPlace(3, "moved", "B01-3");
+        for (int resend = 0; resend < 2; resend++) {
+            assertEquals(
+                    List.of("RJCT AM05", "RJCT AM05"),
+                    submit(pacs008("moved", twin("B01-3", "1"), twin("B01-3", "7"))));
+        }
+        assertEquals("99993.00", cluster.balance("B01-3"));
+    }
+
+    @Test
+    void theMessageThatItWasPaidFromCanStillBeFinished() throws Exception {
+        payAtPlace(2, "whole", "B01-4");
+        submit(pacs008("whole", twin("B01-4", "1"), twin("B01-4", "7")));
+        assertEquals("99992.00", cluster.balance("B01-4"));
+    }
+
+    @Test
+    @KnownBug("paid again")
+    void norIsOneThatWasFarBehindTheFirst() throws Exception {
+        payAtPlace(18, "far", "B01-5");
+        submit(pacs008("far", twin("B01-5", "7")));
+        assertEquals("99993.00", cluster.balance("B01-5"), "paid again");
+    }
+
+    /// Pays 7.00 as release 1.0.0 did, under the id of one twin.
+    private static void payAtPlace(int place, String messageId, String from) throws Exception {
+        String message =
+                pacs008(messageId, Collections.nCopies(place, twin(from, "7")).toArray(String[]::new));
+        var twins = Pacs008.read(new ByteArrayInputStream(message.getBytes(UTF_8)), place)
+                .messages()
+                .getFirst()
+                .transactions();
+        cluster.run(
+                        "pay " + from + " B02-3 7.00 --timeout 60 --id",
+                        twins.getLast().id())
+                .succeeded();
+    }
+
+    private static String twin(String from, String amount) {
+        return transaction(randomUUID(), from, "B02-3", amount).replaceAll("<UETR>.*</UETR>", "");
+    }
+
+    private static List<String> submit(String message) throws Exception {
+        Path report = dir.resolve(randomUUID() + ".xml");
+        cluster.run("submit --timeout 60 --report", report, Files.writeString(dir.resolve("message.xml"), message));
+        return statuses(Files.readString(report));
+    }
+}
