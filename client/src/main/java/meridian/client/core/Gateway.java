@@ -3,6 +3,7 @@ package meridian.client.core;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -174,6 +175,18 @@ public final class Gateway implements Receiver {
                         deadline,
                         () -> completedFuture(
                                 Optional.ofNullable(engine.reads.find(id).answer()))));
+    }
+
+    /// The positions of those ids that the bank has used, for the price of one lookup. It covers every certified id,
+    /// but
+    /// an open one only at the writer. They are searched in one turn of the loop, so give a few thousand at most.
+    public CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, Duration timeout) {
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.usedAmong(ids, floor, deadline));
+    }
+
+    /// The proven version of a certified block's header. Release 1.0.0 made its blocks in version 1.
+    public CompletableFuture<Integer> blockVersion(long height, Duration timeout) {
+        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.blockVersion(height, deadline)));
     }
 
     /// Looks an id up, and proves its outcome if it has one.

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -143,6 +144,36 @@ final class Reads {
             entries.removeIf(e -> e.height() < fromHeight || (e.height() == fromHeight && e.index() < fromIndex));
             return new Feed(entries, through, certificates.height());
         });
+    }
+
+    /// The positions of the ids that are known here, once that covers every batch up to the bank's head.
+    CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
+        return head(minHeight, deadlineNanos)
+                .thenCompose(head -> usedAmong(ids, head.proof.state().head(), deadlineNanos));
+    }
+
+    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last, long deadlineNanos) {
+        boolean hasIndexed =
+                last.sequence() <= tenure.chain().length() && tenure.chain().unindexedOperations() == 0;
+        if (!hasIndexed && !tenure.knowsAllUpTo(last)) {
+            return later(deadlineNanos, "the gateway is behind its chain", () -> usedAmong(ids, last, deadlineNanos));
+        }
+        var used = new BitSet();
+        for (int i = 0; i < ids.size(); i++) used.set(i, find(ids.get(i)).answer() != null);
+        // An index that has just failed knows nothing.
+        return whileLive(() -> completedFuture(used));
+    }
+
+    CompletableFuture<Integer> blockVersion(long height, long deadlineNanos) {
+        return queries.ask(
+                new Question.HeaderAt(height),
+                Nodes.Route.ARCHIVES,
+                deadlineNanos,
+                (finding, anchor) -> finding instanceof Finding.HeaderAt(var header)
+                                && anchor.commit().height() == height
+                                && anchor.commit().block().equals(header.hash())
+                        ? header.version()
+                        : null);
     }
 
     /// Lets the reads that are waiting for a change try again.
