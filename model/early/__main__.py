@@ -12,6 +12,7 @@ from typing import Callable
 
 from . import ceremony, evidence
 from .circuit import Bit, Circuit
+from .clocks import Clocks
 from .committee import Committee
 from .key import Key
 from .setting import Setting
@@ -23,6 +24,8 @@ OF_A_COMMITTEE: dict[str, Callable[[Committee], Bit]] = {
     "invented": Committee.invented,
     "framed": Committee.framed,
     "rescue": Committee.rescue,
+    "hurried": lambda committee: Clocks(committee).hurried(),
+    "refused": lambda committee: Clocks(committee).refused(),
     "unpunished": evidence.unpunished,
     "dropped": ceremony.dropped,
 }

@@ -119,12 +119,14 @@ class Key:
         c, tree = self.c, self.tree
         notarizes, finalizes, follows, nullifies, _ = c.choice(5)
         block = [FALSE] + c.choice(len(tree.real))
+        has_readings = c.bit()
 
         def makes_tip(b: int) -> Bit:
             return c.both(
                 c.under("TIP_AFTER_LOCK", c.some(marks.lock, lambda lock: tree.same_view[b][lock])),
                 c.under("TIP_ON_HELD_LOCK", c.some(marks.lock, lambda lock: marks.held[lock])),
                 c.under("TIP_OVER_OWN_VOTES", c.some(tree.parent[b], lambda p: self._can_show(marks, p))),
+                has_readings,
             )
 
         current = c.some(block, lambda b: self._is_of(b, marks.view))

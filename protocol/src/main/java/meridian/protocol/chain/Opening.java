@@ -25,9 +25,17 @@ import org.jspecify.annotations.Nullable;
 /// each of their tips that is above the *anchor*, the highest lock among them. It is not yet known to be valid.
 ///
 /// @param trails each begins at the anchor's height and ends in a tip. One trail shows every tip that it passes through
-public record Opening(Nullification nullification, List<Trail> trails) implements Writable {
+/// @param clocks allow the base's time, if that is later than the anchor's. An opening that has them is of version 2
+public record Opening(
+        Nullification nullification,
+        List<Trail> trails,
+        @Nullable Clocks clocks) implements Writable {
     public Opening {
         trails = List.copyOf(trails);
+    }
+
+    public Opening(Nullification nullification, List<Trail> trails) {
+        this(nullification, trails, null);
     }
 
     /// Cuts the trails that came with the NULLIFYs, which are valid, down to what the opening needs.
@@ -69,7 +77,7 @@ public record Opening(Nullification nullification, List<Trail> trails) implement
     /// The lineage of the blocks of the view that this opens. The notarization names the lineage before, so this one
     /// hash covers every opening on their chain in the epoch.
     public Hash lineage() {
-        return Sha256.of("opening/1", this);
+        return Sha256.of("opening/" + version(), this);
     }
 
     public List<CompactHeader> headers() {
@@ -97,6 +105,27 @@ public record Opening(Nullification nullification, List<Trail> trails) implement
         return new Support(this);
     }
 
+    /// Whether voters may keep its base, as far as time goes. No voter's own clock has a say, since every opening may
+    /// have that base. This is no part of being valid: older views were opened without clocks.
+    public boolean showsItsTime() {
+        CompactHeader base = support().base();
+        if (base == null || (clocks != null && clocks.allow(base.height(), base.timeMillis()))) return true;
+        return trails.stream()
+                .anyMatch(trail -> base.hash().equals(trail.blockAt(base.height()))
+                        && trail.lowest().timeMillis() == base.timeMillis());
+    }
+
+    /// This opening with the first of these clocks that allows its base, if it needs any.
+    public Opening timedBy(List<Clocks> offered) {
+        CompactHeader base = support().base();
+        if (base == null || showsItsTime()) return this;
+        return offered.stream()
+                .filter(each -> each.allow(base.height(), base.timeMillis()))
+                .findFirst()
+                .map(each -> new Opening(nullification, trails, each))
+                .orElse(this);
+    }
+
     public boolean isValid(SigningDomain domain, Committee committee) {
         return isValid(domain, committee, _ -> false);
     }
@@ -105,6 +134,7 @@ public record Opening(Nullification nullification, List<Trail> trails) implement
     public boolean isValid(SigningDomain domain, Committee committee, Predicate<Signed<Vote>> checked) {
         return isWellFormed(committee)
                 && nullification.isValid(domain, committee)
+                && (clocks == null || clocks.isValid(domain, committee))
                 && proposes().stream().allMatch(signed -> checked.test(signed) || signed.isValid(domain, committee));
     }
 
@@ -132,12 +162,21 @@ public record Opening(Nullification nullification, List<Trail> trails) implement
                 && trail.isJoined(committee);
     }
 
+    private int version() {
+        return clocks == null ? 1 : 2;
+    }
+
     public static Opening read(Reader in) {
-        return new Opening(Nullification.read(in), in.list(Committee.MAX_SIZE, Trail::read));
+        int version = in.version(2);
+        return new Opening(
+                Nullification.read(in),
+                in.list(Committee.MAX_SIZE, Trail::read),
+                version == 1 ? null : Clocks.read(in));
     }
 
     @Override
     public void write(Writer out) {
-        out.put(nullification).list(trails);
+        out.version(version()).put(nullification).list(trails);
+        if (clocks != null) out.put(clocks);
     }
 }

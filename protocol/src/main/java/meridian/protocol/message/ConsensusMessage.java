@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ClockReading;
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.chain.Opening;
 import meridian.protocol.chain.Trail;
@@ -106,10 +108,16 @@ public sealed interface ConsensusMessage extends Message {
     /// A NULLIFY vote with the notarization of its lock.
     ///
     /// @param trail from the lock to the tip, if that is above the lock
+    /// @param clocks allow the tip's time, so that an opening can keep it
     record Nullified(
             Signed<Nullify> vote,
             @Nullable Certificate<Vote> lock,
-            @Nullable Trail trail) implements ConsensusMessage {
+            @Nullable Trail trail,
+            @Nullable Clocks clocks) implements ConsensusMessage {
+        public Nullified(Signed<Nullify> vote, @Nullable Certificate<Vote> lock, @Nullable Trail trail) {
+            this(vote, lock, trail, null);
+        }
+
         public Nullified(Signed<Nullify> vote, @Nullable Certificate<Vote> lock) {
             this(vote, lock, null);
         }
@@ -120,6 +128,7 @@ public sealed interface ConsensusMessage extends Message {
                     && showsItsTip(committee)
                     && vote.isValid(domain, committee)
                     && Nullification.provesLock(vote.statement(), lock, domain, committee)
+                    && (clocks == null || clocks.isValid(domain, committee))
                     && proposes().stream().allMatch(each -> checked.test(each) || each.isValid(domain, committee));
         }
 
@@ -145,12 +154,15 @@ public sealed interface ConsensusMessage extends Message {
 
         static Nullified read(Reader in) {
             return new Nullified(
-                    Signed.read(in, Nullify::read), in.optional(Certificate::readVote), in.optional(Trail::read));
+                    Signed.read(in, Nullify::read),
+                    in.optional(Certificate::readVote),
+                    in.optional(Trail::read),
+                    in.optional(Clocks::read));
         }
 
         @Override
         public void write(Writer out) {
-            out.put(vote).optional(lock).optional(trail);
+            out.put(vote).optional(lock).optional(trail).optional(clocks);
         }
     }
 
@@ -217,13 +229,14 @@ public sealed interface ConsensusMessage extends Message {
         }
     }
 
-    /// Unsigned hints, sent many times a second. None of them can affect safety.
+    /// Hints, sent many times a second. None of them can affect safety.
     ///
     /// @param doubt why the sender wants `view` ended
     /// @param skips a bit for each seat that the sender would give no turn, its own included
     /// @param windowBytes how much the sender keeps in flight when it leads, or zero if it cannot lead in this view
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
+    /// @param reading the sender's newest, which is all here that is signed
     record Heartbeat(
             long epoch,
             long view,
@@ -233,7 +246,8 @@ public sealed interface ConsensusMessage extends Message {
             long certifiedHeight,
             long sentNanos,
             long echoNanos,
-            long wallMillis)
+            long wallMillis,
+            @Nullable ClockReading reading)
             implements ConsensusMessage {
         /// From a node that says nothing of turns.
         public Heartbeat(
@@ -253,7 +267,13 @@ public sealed interface ConsensusMessage extends Message {
                     certifiedHeight,
                     sentNanos,
                     echoNanos,
-                    wallMillis);
+                    wallMillis,
+                    null);
+        }
+
+        /// The same with this doubt, and with nothing said of turns.
+        public Heartbeat doubting(Doubt other) {
+            return new Heartbeat(epoch, view, other, 0, 0, certifiedHeight, sentNanos, echoNanos, wallMillis, reading);
         }
 
         public boolean suspects() {
@@ -270,7 +290,8 @@ public sealed interface ConsensusMessage extends Message {
                     in.u64(),
                     in.i64(),
                     in.i64(),
-                    in.i64());
+                    in.i64(),
+                    in.optional(ClockReading::read));
         }
 
         @Override
@@ -283,7 +304,8 @@ public sealed interface ConsensusMessage extends Message {
                     .u64(certifiedHeight)
                     .i64(sentNanos)
                     .i64(echoNanos)
-                    .i64(wallMillis);
+                    .i64(wallMillis)
+                    .optional(reading);
         }
     }
 

@@ -203,6 +203,50 @@ class OpeningTest {
                 .toList();
     }
 
+    @Test
+    void aBaseThatIsLaterThanTheAnchorNeedsAQuorumsClocks() {
+        Opening bare = openingWith(left, left);
+        assertTrue(bare.isValid(DOMAIN, committee));
+        assertFalse(bare.showsItsTime());
+        assertTrue(openingWith(left).showsItsTime());
+
+        long earliestMillis = left.timeMillis() - Limits.CLOCK_LEAD_MILLIS;
+        Clocks late = clocks(1, earliestMillis, 0, 1, 2, 3, 4);
+        assertFalse(bare.timedBy(List.of(clocks(1, earliestMillis - 1, 0, 1, 2, 3, 4)))
+                .showsItsTime());
+        Opening timed = bare.timedBy(List.of(late));
+        assertTrue(timed.showsItsTime() && timed.isValid(DOMAIN, committee));
+        assertEquals(timed, Reader.decode(timed.encoded(), Opening::read));
+        assertEquals(bare, Reader.decode(bare.encoded(), Opening::read));
+    }
+
+    @Test
+    void clocksAreThoseOfAQuorumInThisEpochAndDoNotLast() {
+        Opening bare = openingWith(left, left);
+        var forged = new ArrayList<>(clocks(1, 0, 0, 1, 2, 3).readings());
+        forged.add(
+                new ClockReading(forged.getFirst().said(), 4, forged.getFirst().signature()));
+        for (Clocks unsound : List.of(
+                clocks(1, 0),
+                clocks(1, 0, 0, 1, 2, 3),
+                clocks(1, 0, 0, 1, 2, 3, 3),
+                clocks(2, 0, 0, 1, 2, 3, 4),
+                new Clocks(forged))) {
+            assertFalse(bare.timedBy(List.of(unsound)).isValid(DOMAIN, committee));
+            Nullified vote = nullified(1, anchor, left);
+            assertFalse(isValid(new Nullified(vote.vote(), vote.lock(), vote.trail(), unsound)));
+        }
+        assertTrue(forged.getFirst().allows(ClockReading.LASTS_BLOCKS, 0));
+        assertFalse(forged.getFirst().allows(ClockReading.LASTS_BLOCKS + 1, 0));
+    }
+
+    private static Clocks clocks(long epoch, long wallMillis, int... seats) {
+        var said = new ClockReading.Said(epoch, 0, wallMillis);
+        return new Clocks(IntStream.of(seats)
+                .mapToObj(seat -> new ClockReading(said, seat, DOMAIN.sign(SIGNERS.get(seat), said)))
+                .toList());
+    }
+
     private int turnAfter(Hash block) {
         return requireNonNull(headers.get(block)).descent().successor();
     }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.chain.Opening;
 import meridian.protocol.chain.Support;
@@ -18,9 +19,9 @@ import meridian.protocol.vote.Rank;
 /// Finds the openings that are worth trying among one view's NULLIFYs, without looking at every quorum of them.
 ///
 /// It takes the quorum with the lowest tips, and then goes on without one member: a proposer that split them, or else a
-/// supporter of their base. If that member is honest, the base can be had from it. If not, one liar fewer is left. So
-/// once every honest NULLIFY is here, one of the first f+1 attempts has a base that honest members can fetch and
-/// accept.
+/// supporter of their base. If that member is honest, the base can be had from it, and its NULLIFY has the clocks that
+/// allow the base. If not, one liar fewer is left. So once every honest NULLIFY is here, one of the first f+1 attempts
+/// has a base that honest members can fetch and accept.
 public final class Candidates {
     private Candidates() {}
 
@@ -28,6 +29,8 @@ public final class Candidates {
     public static List<Opening> among(Collection<Nullified> votes, int quorum) {
         var left = new ArrayList<>(votes);
         left.sort(Comparator.comparing(Candidates::reach));
+        List<Clocks> clocks =
+                votes.stream().flatMap(vote -> Stream.ofNullable(vote.clocks())).toList();
         var found = new ArrayList<Opening>();
         while (left.size() >= quorum) {
             List<Nullified> taken = left.subList(0, quorum);
@@ -39,7 +42,7 @@ public final class Candidates {
             Support support = opening.support();
             Set<Integer> suspects = support.splitters();
             if (suspects.stream().noneMatch(seat -> hasSeat(taken, seat))) {
-                found.add(opening);
+                found.add(opening.timedBy(clocks));
                 CompactHeader base = support.base();
                 if (base == null) break;
                 suspects = support.of(base.hash());

@@ -10,6 +10,9 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.ClockReading;
+import meridian.protocol.chain.Clocks;
+import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.chain.Opening;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
@@ -18,6 +21,7 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.EarlyCertified;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.ViewEnded;
@@ -41,6 +45,7 @@ public final class Consensus {
     private final BlockTree tree;
     private final Surroundings around;
     private final Finalizer finalizer;
+    private final Readings readings;
     private final Voter voter;
     private final Pacemaker pacemaker;
     private final Map<Integer, Proposals> proposals = new HashMap<>();
@@ -62,9 +67,10 @@ public final class Consensus {
         this.tree = tree;
         this.around = around;
         finalizer = new Finalizer(tree, guard, around);
-        voter = new Voter(domain, committee, guard, tree, finalizer, around);
+        readings = new Readings(domain, committee, guard);
+        voter = new Voter(domain, committee, guard, tree, finalizer, readings, around);
         pacemaker = new Pacemaker(domain, committee, guard, tree, around, this::moveOn);
-        inheritance = new Inheritance(committee, tree, around);
+        inheritance = new Inheritance(committee, tree);
     }
 
     /// Starts voting, given the blocks that this key had backed before a restart.
@@ -81,6 +87,7 @@ public final class Consensus {
             case Proposal proposal when proposal.seat() == from -> admit(proposal, arrivedNanos);
             case Voted(var vote) when vote.seat() == from -> voter.count(vote, false);
             case Nullified vote when vote.vote().seat() == from -> pacemaker.receive(vote);
+            case Heartbeat beat -> readings.heard(from, beat.reading());
             case ViewEnded(var nullification) -> moveOnIfValid(nullification);
             case VoteCertified(var certificate)
             when voter.isNews(certificate.statement()) && certificate.isValid(domain, committee) -> {
@@ -160,11 +167,18 @@ public final class Consensus {
         Path path = assembleProposalBase(null, lacking);
         for (Opening opening : pacemaker.openings()) {
             if (path != null) break;
-            chosen = opening;
-            path = assembleProposalBase(opening, lacking);
+            chosen = timed(opening);
+            path = assembleProposalBase(chosen, lacking);
         }
         if (path == null) lacking.forEach(around::lacks);
         return path;
+    }
+
+    /// A tip from an older signing record comes with no clocks, but the present readings may allow it.
+    private Opening timed(Opening opening) {
+        CompactHeader base = opening.support().base();
+        Clocks present = base == null ? null : readings.allowing(base.height(), base.timeMillis());
+        return present == null ? opening : opening.timedBy(List.of(present));
     }
 
     private @Nullable Path assembleProposalBase(@Nullable Opening opening, List<Path> lacking) {
@@ -204,6 +218,11 @@ public final class Consensus {
         voter.holdLock();
         Certificate<Vote> notarization = voter.notarization();
         if (notarization != null) agree(tree.header(notarization.statement().block()));
+    }
+
+    /// What this node's heartbeats tell the others of its clock.
+    public ClockReading readClock() {
+        return readings.own(finalHeight(), around.wallMillis());
     }
 
     /// Signs NULLIFY, and nothing else in this view afterwards.

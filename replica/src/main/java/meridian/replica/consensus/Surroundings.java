@@ -17,12 +17,6 @@ public interface Surroundings {
 
     long wallMillis();
 
-    /// The time that a quorum's clocks have reached, as far as this node hears them.
-    long quorumWallMillis();
-
-    /// Whether the member in this seat has lately said that its clock shows this time or a later one.
-    boolean hasClockPassed(int seat, long wallMillis);
-
     /// [Consensus#advance] may now have something to do, or this node something to propose.
     void changed();
 

@@ -33,6 +33,7 @@ final class Voter {
     private final SigningGuard guard;
     private final BlockTree tree;
     private final Finalizer finalizer;
+    private final Readings readings;
     private final Surroundings around;
     private final Inheritance inheritance;
     private final NavigableMap<Rank, Tally<Vote>> notarizations = new TreeMap<>();
@@ -50,14 +51,16 @@ final class Voter {
             SigningGuard guard,
             BlockTree tree,
             Finalizer finalizer,
+            Readings readings,
             Surroundings around) {
         this.domain = domain;
         this.committee = committee;
         this.guard = guard;
         this.tree = tree;
         this.finalizer = finalizer;
+        this.readings = readings;
         this.around = around;
-        inheritance = new Inheritance(committee, tree, around);
+        inheritance = new Inheritance(committee, tree);
         finalization = guard.ground();
     }
 
@@ -82,9 +85,13 @@ final class Voter {
             Signature propose = link.kept ? null : link.signature;
             if (propose != null
                     && fits(link, uncertifiedBytes)
-                    && isTimely(link, parentTimeMillis, votingMillis())
+                    && isTimely(link, parentTimeMillis, around.wallMillis())
                     && inherit(path, link.header)
-                    && guard.notarize(link.whole(), propose, this::cast)) {
+                    && guard.notarize(
+                            link.whole(),
+                            propose,
+                            readings.allowing(link.height(), link.header.timeMillis()),
+                            this::cast)) {
                 link.kept = true;
                 backed = link;
             }
@@ -114,12 +121,7 @@ final class Voter {
         return link.sizeBytes() == 0 || uncertifiedBytes <= Limits.UNCERTIFIED_BYTES;
     }
 
-    /// A vote becomes a tip, which later views may have to keep. So a fast clock must not back what no quorum would.
-    private long votingMillis() {
-        return Math.min(around.wallMillis(), around.quorumWallMillis());
-    }
-
-    static boolean isTimely(Link link, long parentTimeMillis, long wallMillis) {
+    private static boolean isTimely(Link link, long parentTimeMillis, long wallMillis) {
         long timeMillis = link.header.timeMillis();
         return timeMillis == parentTimeMillis || timeMillis <= wallMillis + Limits.CLOCK_LEAD_MILLIS;
     }

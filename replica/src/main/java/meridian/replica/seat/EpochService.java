@@ -163,6 +163,7 @@ final class EpochService {
             case CommitCertified(var certificate) -> certifier.receive(certificate);
             case Heartbeat heartbeat -> {
                 heartbeats.heard(member, heartbeat, arrivedNanos);
+                consensus.receive(member, heartbeat, arrivedNanos);
                 certifier.remind(member, heartbeat);
             }
             case Holding holding -> proposer.holds(member, holding);
@@ -340,17 +341,6 @@ final class EpochService {
         @Override
         public long wallMillis() {
             return seat.wallMillis();
-        }
-
-        @Override
-        public long quorumWallMillis() {
-            return node.health().timeReachedBy(seat.committee().quorum(), seat.wallMillis(), seat.now());
-        }
-
-        @Override
-        public boolean hasClockPassed(int member, long wallMillis) {
-            Heartbeat last = heartbeats.latest().get(member);
-            return last != null && last.wallMillis() >= wallMillis;
         }
 
         @Override

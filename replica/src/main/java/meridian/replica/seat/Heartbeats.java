@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.ClockReading;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.Doubt;
@@ -66,6 +67,7 @@ final class Heartbeats {
             if (shouldBeSkipped(member, nowNanos)) skips |= 1L << member;
         }
         turns.heard(seat.index(), skips, nowNanos);
+        ClockReading reading = consensus.readClock();
         for (int member = 0; member < seat.committee().size(); member++) {
             if (member == seat.index()) continue;
             seat.send(
@@ -79,7 +81,8 @@ final class Heartbeats {
                             tree.certifiedHeight(),
                             nowNanos,
                             node.health().echoNanos(seat.peer(member), nowNanos),
-                            seat.wallMillis()));
+                            seat.wallMillis(),
+                            reading));
         }
     }
 

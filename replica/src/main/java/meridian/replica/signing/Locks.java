@@ -1,5 +1,6 @@
 package meridian.replica.signing;
 
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Tip;
@@ -14,22 +15,29 @@ import org.jspecify.annotations.Nullable;
 /// @param lock the highest notarization that it has finalized
 /// @param held the highest lock that was on its disk with all its batches and ancestors
 /// @param trail leads to its tip, from what was the held lock when it voted for that
+/// @param clocks allow the tip's time. A tip with the time of that lock needs none
 record Locks(
         @Nullable Certificate<Vote> lock,
         @Nullable Certificate<Vote> held,
-        @Nullable Trail trail) implements Writable {
-    static final Locks NONE = new Locks(null, null, null);
+        @Nullable Trail trail,
+        @Nullable Clocks clocks)
+        implements Writable {
+    static final Locks NONE = new Locks(null, null, null, null);
 
     Locks locking(Certificate<Vote> notarization) {
-        return new Locks(notarization, held, trail);
+        return new Locks(notarization, held, trail, clocks);
     }
 
     Locks holding() {
-        return new Locks(lock, lock, trail);
+        return new Locks(lock, lock, trail, clocks);
     }
 
-    Locks tipping(Trail next) {
-        return new Locks(lock, held, next);
+    Locks tipping(Trail next, @Nullable Clocks allowing) {
+        return new Locks(lock, held, next, allowing);
+    }
+
+    Locks with(@Nullable Clocks stored) {
+        return new Locks(lock, held, trail, stored);
     }
 
     boolean isLockHeld() {
@@ -60,9 +68,10 @@ record Locks(
         return Math.max(locked.height(), tipHeight);
     }
 
+    /// The clocks change far less often than the rest, so the record stores them apart.
     static Locks read(Reader in) {
         Certificate<Vote> lock = in.optional(Certificate::readVote);
-        return new Locks(lock, in.bool() ? lock : in.optional(Certificate::readVote), in.optional(Trail::read));
+        return new Locks(lock, in.bool() ? lock : in.optional(Certificate::readVote), in.optional(Trail::read), null);
     }
 
     @Override

@@ -168,7 +168,7 @@ record Marks(
                 epoch,
                 view,
                 inView,
-                new Locks(lock, null, null),
+                new Locks(lock, null, null, null),
                 in.optional(Decision::read),
                 in.optional(Commit::read),
                 null);

@@ -7,7 +7,10 @@ import java.util.function.Function;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.ClockReading;
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.chain.Opening;
+import meridian.protocol.chain.Trail;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -176,7 +179,9 @@ public final class SigningGuard {
 
     /// Rule 2: NOTARIZE, for the next block of the one chain that this key backs in the view. The caller has
     /// checked the block's PROPOSE, and its opening if it has one. Rule 11 may make it the tip.
-    public boolean notarize(Block block, Signature propose, Consumer<Signed<Vote>> send) {
+    ///
+    /// @param clocks allow the block, if this member has such. The caller has checked them
+    public boolean notarize(Block block, Signature propose, @Nullable Clocks clocks, Consumer<Signed<Vote>> send) {
         BlockHeader header = block.header();
         if (header.version() == 1) return false;
         Vote vote = header.vote(Vote.Kind.NOTARIZE);
@@ -185,7 +190,7 @@ public final class SigningGuard {
         marks = marks.notarizing(header);
         backsOwnBlocks |= proposed != null && proposed.block().equals(header.hash());
         journal.append(block);
-        cast(vote, vouching.notarized(marks, header, propose), send);
+        cast(vote, vouching.notarized(marks, header, propose, clocks), send);
         return true;
     }
 
@@ -262,9 +267,11 @@ public final class SigningGuard {
 
     private void signNullify(long view, Consumer<Nullified> send) {
         Locks locks = marks.locks();
+        Trail trail = locks.trailFromLock();
+        Clocks clocks = trail == null ? null : locks.clocks();
         signWhenDurable(
                 new Nullify(marks.epoch(), view, lockRank(), locks.tip()),
-                vote -> send.accept(new Nullified(vote, locks.lock(), locks.trailFromLock())));
+                vote -> send.accept(new Nullified(vote, locks.lock(), trail, clocks)));
     }
 
     /// Has a notarized or inherited block made durable before any later signature.
@@ -344,6 +351,11 @@ public final class SigningGuard {
     /// Signs a claim that is not a statement, to show that this node holds the key. Safe on any thread.
     public Signature provePossession(Signable claim) {
         return SigningRecord.provePossession(signer, domain, claim);
+    }
+
+    /// A reading binds the key to nothing, so it needs no sync.
+    public ClockReading readClock(ClockReading.Said said) {
+        return new ClockReading(said, seat, domain.sign(signer, said));
     }
 
     /// How long a sync of its record has lately taken.

@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -42,6 +44,7 @@ public final class SigningRecord {
 
     private static final int HEADER = 4;
     private static final int GROUND = 5;
+    private static final int CLOCKS = 6;
     private static final int SIGHTINGS = 9;
 
     private record Kept(BlockHeader header, long position) {}
@@ -57,7 +60,7 @@ public final class SigningRecord {
     private final List<Block> recovered = new ArrayList<>();
     private Marks marks = Marks.NONE;
 
-    /// From here on lie the marks, the grounds and the sightings of the last sync.
+    /// From here on lie the marks, the grounds, the clocks and the sightings of the last sync.
     private long neededPosition = -1;
 
     private Grounds grounds = Grounds.NONE;
@@ -69,6 +72,11 @@ public final class SigningRecord {
 
     /// Where they lie, unless there are none or they wait for the next sync.
     private long sightingsPosition = Long.MAX_VALUE;
+
+    /// The last in the log. They belong to the tip of all marks that follow them.
+    private @Nullable Clocks clocks;
+
+    private long clocksPosition = Long.MAX_VALUE;
 
     private SigningRecord(Signer signer, RecordLog log, int segmentBytes, Contents contents) {
         this.segmentBytes = segmentBytes;
@@ -155,6 +163,7 @@ public final class SigningRecord {
                 if (!PublicKey.read(in).equals(signer.key())) return;
                 if (kind == MARKS_V2) forgetBefore(in.u64(), unread);
                 marks = in.whole(kind == MARKS_V1 ? Marks::readVersionOne : Marks::read);
+                marks = marks.with(marks.locks().with(clocks));
                 synced(position);
             }
             case BLOCK, HEADER -> unread.add(new Unread(new Bytes(entry), position));
@@ -163,6 +172,7 @@ public final class SigningRecord {
                 sightings = in.whole(Sighting::readAll);
                 sightingsPosition = position;
             }
+            case CLOCKS -> noteClocks(in.optional(Clocks::read), position);
             default -> throw new IllegalStateException("the signing record is from a newer version");
         }
     }
@@ -231,6 +241,11 @@ public final class SigningRecord {
         if (areSightingsUnwritten() || log.end() - sightingsPosition > segmentBytes)
             sightingsPosition =
                     log.append(new Writer(4096).u8(SIGHTINGS).list(sightings).toBytes());
+        Clocks ofTip = latest.locks().clocks();
+        if (!Objects.equals(ofTip, clocks) || log.end() - clocksPosition > segmentBytes)
+            noteClocks(
+                    ofTip,
+                    log.append(new Writer(1024).u8(CLOCKS).optional(ofTip).toBytes()));
         long firstKept = kept.isEmpty() ? log.end() : kept.getFirst().position();
         long position = log.append(new Writer(4096)
                 .u8(MARKS_V2)
@@ -244,7 +259,8 @@ public final class SigningRecord {
     }
 
     private void synced(long marksPosition) {
-        neededPosition = Math.min(marksPosition, Math.min(groundsPosition, sightingsPosition));
+        neededPosition =
+                Math.min(Math.min(marksPosition, clocksPosition), Math.min(groundsPosition, sightingsPosition));
     }
 
     List<Sighting> sightings() {
@@ -264,6 +280,11 @@ public final class SigningRecord {
 
     private boolean areSightingsUnwritten() {
         return !sightings.isEmpty() && sightingsPosition == Long.MAX_VALUE;
+    }
+
+    private void noteClocks(@Nullable Clocks last, long position) {
+        clocks = last;
+        clocksPosition = last == null ? Long.MAX_VALUE : position;
     }
 
     /// So that a ground which nothing replaces does not hold on to every later segment.

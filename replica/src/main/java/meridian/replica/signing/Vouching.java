@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
@@ -64,14 +65,16 @@ final class Vouching {
         return () -> steps.forEach(step -> step.warrant().run());
     }
 
-    /// Rule 11, for a block that the journal has.
-    Step notarized(Marks marks, BlockHeader block, Signature propose) {
+    /// Rule 11, for a block that the journal has. Later views may have to keep a tip, so it must bring with it what
+    /// makes every voter accept its time.
+    Step notarized(Marks marks, BlockHeader block, Signature propose, @Nullable Clocks clocks) {
         ownVotes.voted(block, propose);
         Trail trail = marks.locks().isLockHeld() ? ownVotes.trail() : null;
         if (trail == null) return Step.plain(marks);
+        if (clocks == null && block.timeMillis() > trail.lowest().timeMillis()) return Step.plain(marks);
         // What lies under the lock has locked OUTCOMEs, of which fewer are needed.
         return warrant(
-                marks.with(marks.locks().tipping(trail)),
+                marks.with(marks.locks().tipping(trail, clocks)),
                 Grade.VOTED,
                 block.hash(),
                 trail.lowest().height());

@@ -64,7 +64,7 @@ abstract class GuardRig {
     }
 
     boolean notarize(Block block) {
-        boolean signed = guard.notarize(block, UNSIGNED, vote -> sent.add(vote.statement()));
+        boolean signed = guard.notarize(block, UNSIGNED, null, vote -> sent.add(vote.statement()));
         platform.runTasks();
         return signed;
     }

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.chain.ClockReading;
+import meridian.protocol.chain.Clocks;
 import meridian.protocol.chain.Descent;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.crypto.Ed25519;
@@ -110,6 +112,27 @@ class OutcomeRulesTest extends GuardRig {
     }
 
     @Test
+    void rule11ATipThatIsLaterThanTheLockIsKeptWithTheClocksThatAllowIt() {
+        notarize(first);
+        lock(first);
+        Block later = child(ChainEnd.at(first.header()), 2);
+        assertTrue(notarize(later));
+        assertEquals(List.of(), warranted(VOTED));
+
+        Block top = child(ChainEnd.at(later.header()), 3);
+        var clocks = new Clocks(List.of(guard.readClock(new ClockReading.Said(1, 0, 3))));
+        assertTrue(guard.notarize(top, UNSIGNED, clocks, _ -> {}));
+        platform.runTasks();
+        assertEquals(List.of(2L, 3L), warranted(VOTED));
+        for (int i = 0; i < 100; i++) {
+            nullify();
+            journal.release(top.height());
+        }
+        guard = restart();
+        assertEquals(clocks, nullify().clocks());
+    }
+
+    @Test
     void rule11TheTipStopsThirtyTwoBlocksAboveTheLock() {
         notarize(first);
         lock(first);
@@ -142,7 +165,7 @@ class OutcomeRulesTest extends GuardRig {
         List.of(first, second).forEach(this::notarize);
         lock(first);
         assertEquals(List.of(), warranted(VOTED));
-        guard.notarize(third, UNSIGNED, _ -> assertEquals(List.of(), warranted(VOTED)));
+        guard.notarize(third, UNSIGNED, null, _ -> assertEquals(List.of(), warranted(VOTED)));
         assertEquals(List.of(), warranted(VOTED));
         platform.runTasks();
         assertEquals(List.of(2L, 3L), warranted(VOTED));
@@ -216,7 +239,7 @@ class OutcomeRulesTest extends GuardRig {
         notarize(first);
         lock(first);
         var warrantsBeforeTheVote = new ArrayList<Warrant>();
-        guard.notarize(second, UNSIGNED, _ -> warrantsBeforeTheVote.addAll(warrants));
+        guard.notarize(second, UNSIGNED, null, _ -> warrantsBeforeTheVote.addAll(warrants));
         guard.logged(0);
         platform.runTasks();
         assertEquals(List.of(), warrantsBeforeTheVote);

@@ -211,7 +211,7 @@ class SigningGuardTest extends GuardRig {
     void noVoteLeavesBeforeItsRecordAndOneBeyondTheRecordShowsAnOldDisk() {
         var signed = new ArrayList<Signed<Vote>>();
         SigningGuard old = restart();
-        assertTrue(guard.notarize(first, UNSIGNED, signed::add));
+        assertTrue(guard.notarize(first, UNSIGNED, null, signed::add));
         assertEquals(List.of(), signed);
         platform.runTasks();
         assertFalse(guard.hasForgotten(signed.getFirst()));

@@ -110,7 +110,8 @@ final class Plots {
                 beat.certifiedHeight(),
                 beat.sentNanos(),
                 beat.echoNanos(),
-                beat.wallMillis());
+                beat.wallMillis(),
+                beat.reading());
     }
 
     static boolean isHeartbeat(Envelope envelope) {

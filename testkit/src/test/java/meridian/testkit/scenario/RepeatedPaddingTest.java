@@ -130,7 +130,8 @@ class RepeatedPaddingTest {
                     beat.certifiedHeight(),
                     beat.sentNanos(),
                     beat.echoNanos(),
-                    beat.wallMillis());
+                    beat.wallMillis(),
+                    beat.reading());
         }
     }
 }

@@ -86,6 +86,7 @@ class ReturningMemberTest {
                 beat.certifiedHeight(),
                 beat.sentNanos(),
                 beat.echoNanos(),
-                beat.wallMillis());
+                beat.wallMillis(),
+                beat.reading());
     }
 }

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
@@ -108,14 +109,7 @@ public final class SimNetwork {
     public Interference spreadDoubt(Predicate<Envelope> matches) {
         return alter(envelope -> List.of(
                 envelope.message() instanceof Heartbeat beat && matches.test(envelope)
-                        ? new Heartbeat(
-                                beat.epoch(),
-                                beat.view(),
-                                true,
-                                beat.certifiedHeight(),
-                                beat.sentNanos(),
-                                beat.echoNanos(),
-                                beat.wallMillis())
+                        ? beat.doubting(Doubt.STALLED)
                         : envelope.message()));
     }
 

@@ -83,7 +83,7 @@ public final class Tamperer implements Adversary {
             case Proposal proposal -> changed(proposal, hands);
             case Voted(var own) when !blocks.isEmpty() && dice.chance(0.2) -> usurp(own, hands);
             case Voted(var own) -> new Voted(hands.sign(own, changed(own.statement())));
-            case Nullified(var own, var lock, var _) -> {
+            case Nullified(var own, var lock, var _, var _) -> {
                 Nullify was = own.statement();
                 var lie = new Nullify(
                         was.epoch(),

@@ -223,7 +223,8 @@ final class Composer implements Adversary {
                 beat.certifiedHeight(),
                 beat.sentNanos(),
                 beat.echoNanos(),
-                beat.wallMillis());
+                beat.wallMillis(),
+                beat.reading());
     }
 
     private void lendBlock(Peer to, Hash block) {
