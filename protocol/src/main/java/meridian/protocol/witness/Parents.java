@@ -15,8 +15,8 @@ import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /// The headers of each member's latest proposals, valid or not. A PROPOSE does not name its block's parent, so only the
-/// receiver of a header can tell that it does not stand on the proposal below it. That one comes from its signer too,
-/// or as a stray from whoever was shown it.
+/// receiver of a header can tell that it does not stand on the proposal below it. That one may come from anyone,
+/// before or after the header, and its signer may have left office since.
 final class Parents {
     /// Four seconds of the quickest leader, and a stray takes one to arrive.
     private static final int KEPT_EACH = 1024;
@@ -30,20 +30,24 @@ final class Parents {
     /// Its signature is not checked.
     private record Shown(Signed<Vote> signed, CompactHeader header) {}
 
+    private final Window window;
     private final Dossiers dossiers;
     private final Charges charges;
     private final Map<String, SequencedMap<Spot, Shown>> byMember = new HashMap<>();
+    private final Map<String, Long> lastShownNanos = new HashMap<>();
 
-    Parents(Dossiers dossiers, Charges charges) {
+    Parents(Window window, Dossiers dossiers, Charges charges) {
+        this.window = window;
         this.dossiers = dossiers;
         this.charges = charges;
     }
 
     /// Takes a proposal, if it comes from its proposer.
-    void proposed(Peer from, Signed<Vote> signed, CompactHeader header) {
+    void proposed(Peer from, Signed<Vote> signed, CompactHeader header, long nowNanos) {
         String proposer = proposerOf(signed);
         if (proposer == null || !from.equals(new Peer.Node(proposer))) return;
         var kept = byMember.computeIfAbsent(proposer, _ -> new LinkedHashMap<>());
+        lastShownNanos.put(proposer, nowNanos);
         var shown = new Shown(signed, header);
         Vote vote = signed.statement();
         kept.merge(Spot.of(vote, 0), shown, (old, _) -> charges.isGenuine(old.signed) ? old : shown);
@@ -53,6 +57,9 @@ final class Parents {
         Dossier dossier = dossiers.find(signed);
         if (below != null) compare(below.signed, shown);
         if (dossier != null) compare(dossier.proposalAt(vote.view(), vote.height() - 1), shown);
+        // The PROPOSE of a block that is final, or may yet be, is no stray.
+        Slot slot = window.find(new Place(vote.epoch(), vote.height() - 1));
+        if (slot != null) slot.all().forEach(lower -> compare(lower, shown));
         compareWithChild(signed);
     }
 
@@ -62,9 +69,10 @@ final class Parents {
         if (kept != null) compare(signed, kept.get(Spot.of(vote, 1)));
     }
 
-    /// Forgets those who have left office.
-    void expire() {
-        byMember.keySet().removeIf(name -> charges.epochs().current().seatOf(name) == Committee.NO_SEAT);
+    /// Forgets those who have shown nothing since then.
+    void dropBefore(long nanos) {
+        lastShownNanos.values().removeIf(shown -> shown - nanos < 0);
+        byMember.keySet().retainAll(lastShownNanos.keySet());
     }
 
     private void compare(@Nullable Signed<?> lower, @Nullable Shown higher) {

@@ -99,7 +99,7 @@ public final class Witness implements Receiver {
             mustReportNow = true;
         });
         lastVotes = new LastVotes(charges, host);
-        parents = new Parents(dossiers, charges);
+        parents = new Parents(window, dossiers, charges);
         examiner = new Examiner(
                 settings,
                 frontier,
@@ -205,12 +205,12 @@ public final class Witness implements Receiver {
     private Runnable filing(Peer from, Message message, List<Signed<?>> statements) {
         Proposal proposal =
                 message instanceof FoundBlock found ? found.proposal() : message instanceof Proposal it ? it : null;
-        if (proposal == null || !senders.isMember(from)) return () -> file(statements, from);
+        if (proposal == null) return () -> file(statements, from);
         Signed<Vote> signed = proposal.signed();
         CompactHeader header = proposal.header().compact();
         return () -> {
             file(statements, from);
-            parents.proposed(from, signed, header);
+            senders.charging(from, () -> parents.proposed(from, signed, header, loop.nanoTime()));
         };
     }
 
@@ -227,6 +227,8 @@ public final class Witness implements Receiver {
     private void file(List<? extends Signed<?>> statements, @Nullable Peer from) {
         long nowNanos = loop.nanoTime();
         for (Signed<?> signed : statements) senders.charging(from, () -> intake.file(signed, from, nowNanos));
+        // Other peers pass on only strays, which are compared once they have been checked.
+        if (from != null && senders.isMember(from)) statements.forEach(parents::compareWithChild);
     }
 
     private void read(Peer from, EvidenceMessage message) {
@@ -299,8 +301,9 @@ public final class Witness implements Receiver {
         errands.runNext();
         window.expire(nowNanos);
         dossiers.expire();
-        parents.expire();
-        gossip.strays.dropBefore(nowNanos - settings.retention().toNanos());
+        long retainedNanos = nowNanos - settings.retention().toNanos();
+        parents.dropBefore(retainedNanos);
+        gossip.strays.dropBefore(retainedNanos);
         gossip.flush(nowNanos);
     }
 
