@@ -1,7 +1,9 @@
 package meridian.client.core;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.proof.Anchor;
@@ -45,14 +47,31 @@ final class Forks implements Host {
         }
     }
 
+    /// An epoch in which a proved cheat no longer held its seat. A gateway stores no handovers, and would otherwise
+    /// judge
+    /// its proofs by the founding committee at each start.
+    private record Reached(long epoch) implements Kept {
+        @Override
+        public void write(Writer out) {
+            out.u64(epoch);
+        }
+    }
+
     private static final Variants<Kept> KEPT = new Variants<Kept>("evidence")
             .with(1, Proof.class, in -> new Proof(Charge.read(in)))
             .with(2, Forked.class, in -> new Forked(LedgerFork.read(in)))
-            .with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)));
+            .with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)))
+            .with(7, Reached.class, in -> new Reached(in.u64()));
 
     private final GatewayStore store;
     private final Consumer<@Nullable String> halt;
     private final Witness witness;
+
+    /// The cheats whose leaving is not stored yet.
+    private final List<Charge> seated = new ArrayList<>();
+
+    private Committee committee;
+    private long reachedEpoch;
 
     /// `halt` hears the reason to halt, or null when there is none. With stored grounds, it hears before this
     /// returns.
@@ -65,9 +84,12 @@ final class Forks implements Host {
             switch (Reader.decode(stored, KEPT::read)) {
                 case Proof(Charge charge) -> charges.add(charge);
                 case Forked(LedgerFork fork) -> forks.add(fork);
+                case Reached(long epoch) -> reachedEpoch = Math.max(reachedEpoch, epoch);
                 case Voided _ -> {}
             }
         }
+        committee = epochs.current();
+        seated.addAll(charges);
         long session = environment.random().nextLong();
         witness = new Witness(
                 environment.loop(),
@@ -75,7 +97,7 @@ final class Forks implements Host {
                 WitnessSettings.gateway(),
                 session,
                 epochs,
-                new CaseFile(charges, forks),
+                new CaseFile(charges, forks, reachedEpoch),
                 this);
     }
 
@@ -97,6 +119,18 @@ final class Forks implements Host {
 
     void follow(EpochChain longer) {
         witness.follow(longer);
+        committee = longer.current();
+        noteReplacedCheats();
+    }
+
+    private void noteReplacedCheats() {
+        boolean anyLeft = seated.removeIf(charge -> charge.proof().epoch() < committee.epoch()
+                && committee.members().stream()
+                        .noneMatch(member ->
+                                member.votingKey().equals(charge.culprit().votingKey())));
+        if (!anyLeft || committee.epoch() <= reachedEpoch) return;
+        reachedEpoch = committee.epoch();
+        keep(new Reached(reachedEpoch));
     }
 
     /// Halts before it returns.
@@ -117,6 +151,8 @@ final class Forks implements Host {
     @Override
     public void proved(Charge charge) {
         keep(new Proof(charge));
+        seated.add(charge);
+        noteReplacedCheats();
     }
 
     @Override

@@ -31,6 +31,7 @@ final class Charges {
     private final NavigableMap<Long, Map<Integer, Charge>> byEpoch = new TreeMap<>();
     private final List<LedgerFork> forks = new ArrayList<>();
     private EpochChain epochs;
+    private long reachedEpoch;
     private @Nullable String haltReason;
 
     Charges(EpochChain epochs, Host host, Senders senders, Consumer<Misbehaviour> spread) {
@@ -51,6 +52,7 @@ final class Charges {
     }
 
     void restore(CaseFile stored) {
+        reachedEpoch = stored.reachedEpoch();
         stored.charges().forEach(this::keep);
         forks.addAll(stored.forks());
         reviewHalt();
@@ -152,6 +154,7 @@ final class Charges {
     /// A cheat that has been replaced no longer counts.
     private @Nullable String tooManyInOffice() {
         Committee committee = epochs.current();
+        if (committee.epoch() < reachedEpoch) return null;
         List<Member> cheats =
                 committee.members().stream().filter(this::isCharged).toList();
         if (cheats.size() <= committee.faults()) return null;

@@ -41,6 +41,7 @@ import meridian.replica.follower.Divergence;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
+import meridian.replica.storage.EpochLog;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -98,10 +99,13 @@ public final class Accountability implements Part {
         this.self = self;
         this.around = around;
         loop = platform.loop("evidence");
-        epochs = EpochChain.of(genesis, scheme);
         roster = genesis.roster();
         files = new CaseFiles(platform.disk());
         charges = List.copyOf(files.charges());
+        List<LedgerFork> forks = files.forks();
+        epochs = EpochChain.of(genesis, scheme);
+        // The cheats may have been replaced since, and a fork settled.
+        if (!charges.isEmpty() || !forks.isEmpty()) epochs = EpochLog.read(platform.disk(), epochs, platform.random());
         alarms = new Alarms(files);
         lane = new AuditLane(platform.loop("audit")::post, epochs.domain(), this::faultAt);
         witness = new Witness(
@@ -110,7 +114,7 @@ public final class Accountability implements Part {
                 settings,
                 platform.random().nextLong(),
                 epochs,
-                new CaseFile(charges, files.forks()),
+                new CaseFile(charges, forks),
                 new Findings());
     }
 

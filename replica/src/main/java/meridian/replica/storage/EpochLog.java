@@ -29,6 +29,13 @@ public final class EpochLog {
         chain = founding.extend(unbroken);
     }
 
+    /// The stored handovers of a node that has not opened its block store yet.
+    public static EpochChain read(Disk disk, EpochChain founding, RandomGenerator random) {
+        var stored = new EpochLog(disk, founding, random);
+        stored.log.close();
+        return stored.chain;
+    }
+
     public EpochChain chain() {
         return chain;
     }

@@ -1,8 +1,11 @@
 package meridian.testkit.evidence;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static meridian.client.GatewayState.HALTED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -45,6 +48,14 @@ class SerialCheatsTest {
         consortium.members().forEach(SimNode::cutPower);
         consortium.banks().forEach(bank -> bank.gateway().restart());
         consortium.startAll();
+        assertNull(Scene.reportOf(witness).halt());
+        for (int i = 0; i < 100; i++) {
+            consortium
+                    .banks()
+                    .forEach(bank -> assertNotEquals(
+                            HALTED, bank.gateway().core().status().state()));
+            consortium.runFor(ofMillis(10));
+        }
         assertServesFor15Seconds(witness);
     }
 
