@@ -99,7 +99,7 @@ final class BlockFetcher {
 
     List<Peer.Node> candidates() {
         var last = Set.copyOf(struggling);
-        return context.tree().sourcesFor(context.self(), target.isFarAheadOf(context.status())).stream()
+        return context.sources(target.isFarAheadOf(context.status())).stream()
                 .sorted(Comparator.comparing(peer -> last.contains(peer) && context.isInOffice(peer)))
                 .toList();
     }

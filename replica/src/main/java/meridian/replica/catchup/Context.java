@@ -1,5 +1,6 @@
 package meridian.replica.catchup;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
@@ -48,6 +49,16 @@ final class Context {
         RelayTree latest = tree.updated(status().roster());
         tree = latest;
         return latest;
+    }
+
+    /// Every node to draw on, the most preferred first: see [RelayTree#sourcesFor]. An empty or old disk has an old
+    /// roster,
+    /// whose nodes may all be gone, so those that only the network knows come last.
+    List<Peer.Node> sources(boolean bulk) {
+        var sources = new LinkedHashSet<>(tree().sourcesFor(self(), bulk));
+        sources.addAll(platform.network().knownNodes());
+        sources.remove(self());
+        return List.copyOf(sources);
     }
 
     boolean isMember() {

@@ -54,7 +54,7 @@ final class SnapshotMarket {
     }
 
     private List<Peer.Node> suppliers() {
-        return context.tree().sourcesFor(context.self(), true).stream()
+        return context.sources(true).stream()
                 .filter(peer -> !shunned.contains(peer))
                 .sorted(Comparator.comparing(context::isInOffice))
                 .toList();

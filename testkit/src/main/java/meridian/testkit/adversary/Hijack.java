@@ -53,6 +53,11 @@ public final class Hijack {
         platform = honest;
         return new Rerouted(honest, new Network() {
             @Override
+            public List<Peer.Node> knownNodes() {
+                return honest.network().knownNodes();
+            }
+
+            @Override
             public void send(Peer to, Message message) {
                 broadcast(List.of(to), message);
             }

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -19,6 +20,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.port.Network;
 import meridian.protocol.port.Receiver;
+import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
             if (!Objects.equals(previous.addressOf(peer), next.addressOf(peer))) node.moved();
             node.hurry(); // A refusal may have been the old roster's doing.
         });
+    }
+
+    @Override
+    public List<Peer.Node> knownNodes() {
+        return endpoint.directory().roster().nodes().stream().map(Node::peer).toList();
     }
 
     @Override

@@ -46,6 +46,14 @@ public final class Endpoint implements Network {
     }
 
     @Override
+    public List<Peer.Node> knownNodes() {
+        return links.keySet().stream()
+                .filter(Peer.Node.class::isInstance)
+                .map(Peer.Node.class::cast)
+                .toList();
+    }
+
+    @Override
     public void send(Peer to, Message message) {
         if (!process.isAlive()) return;
         network.send(this, links.getOrDefault(to, List.of()), message);
