@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,9 +18,12 @@ import java.util.stream.Stream;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +41,7 @@ class CsvInputTest {
                 "balance\taccount\r1250\tb01-1\r.5\tB02-0007\r",
                 "Balances, 5\" of them\n\n,,\n account , balance ,\nB01-1 , 1250.00 ,\n,,\n\nB02-7,0.50,\n,,\n",
                 ",account,#note,balance\n0,B01-1,\"two\nlines\",1250.00\n1,B02-7,,0.50\n",
+                "account;balance\nB01-1;1.250,00\nB02-7;0,50",
                 "balance,account\n1250,B01-1\n0.50,\"B02-7\"",
                 "account,note,balance\nB01-1,,1250.00\nB02-7,,0.50",
                 "account;balance\nB01-1;1250\nB02-7;0,50\n;\nTotal:;1.250,50",
@@ -69,6 +74,9 @@ class CsvInputTest {
                 arguments("account,balance\nB01-1,1.00\nB01-2,123", "row 3: the file looks cut off"),
                 arguments("account;balance\r\nB01-1;1,00 EUR\r\nB01-2;1234567,8", "row 3: the file looks cut off"),
                 arguments("account,balance\nB01-1,1.5\nB01-2,1.25\nB01-3,12", "row 4: the file looks cut off"),
+                arguments("account,balance\nB01-1,12000\nB01-2,17", "row 3: the file looks cut off"),
+                arguments("account,balance\nB01-1,12", "row 2: the file looks cut off"),
+                arguments("account;balance\nB01-1;7,50\nB01-2;1.25", "row 3: the file looks cut off"),
                 arguments("account,balance,#name\nB01-1,1,A\nB01-2,12", "it has fewer cells than every other row"),
                 arguments("balance,account\n" + "1,B01-100\n".repeat(5) + "1,B01-1", "could be part of a longer"),
                 arguments("balance,account\n1,B01-1500\n1,B01-950\n1,B01-12", "row 4: the file looks cut off"),
@@ -81,6 +89,36 @@ class CsvInputTest {
     @MethodSource("malformed")
     void aMalformedTableNamesItsRowAndCause(String text, String expected) {
         assertRefused(text.getBytes(UTF_8), expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        , | 75.000 2.500       | 75000
+        ; | 75.000 1250.500    | 75000
+        ; | 75.0000 1.250.000  | 75000
+        ; | 75.000 2.500       |
+        ; | 75.000 1.250.000   |
+        ; | 75.000 0.5 3400,50 |
+        , | 75.000 1.250.000   |
+        """)
+    void withThreeDecimalsAPointIsDecimalOnlyIfTheFileAgrees(String separator, String amounts, @Nullable Long first) {
+        var dinars = new Spellings("IQD", 3, List.of("B01"));
+        String text =
+                "account,balance\nB01-1,".replace(",", separator) + amounts.replace(" ", "\nB01-1" + separator) + "\n";
+        var read = new ArrayList<Long>();
+        Executable reading = () -> CsvInput.read(
+                "f",
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                Columns.needing("account", "balance").summing("balance", dinars::balance, false),
+                row -> read.add(row.get("balance", dinars::balance)));
+        if (first == null) {
+            String message = String.valueOf(
+                    assertThrows(MalformedException.class, reading).getMessage());
+            assertTrue(message.contains("row 2: the amount '75.000' is ambiguous"), message);
+        } else {
+            assertDoesNotThrow(reading);
+            assertEquals(first, read.getFirst());
+        }
     }
 
     @Test

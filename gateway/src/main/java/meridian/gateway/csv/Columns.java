@@ -16,7 +16,11 @@ public record Columns(
         @Nullable Consumer<String> onUnread) {
     /// A column of amounts, which a last row named `Total` may add up. It is vouched for if the caller knows what the
     /// sum must be, and so would notice a cut. `minorUnits` throws `IllegalArgumentException` with its reason.
-    public record Sum(String column, ToLongFunction<String> minorUnits, boolean isVouchedFor) {}
+    public record Sum(String column, ToLongFunction<String> minorUnits, boolean isVouchedFor) {
+        int decimals() {
+            return Long.toString(minorUnits.applyAsLong("1")).length() - 1;
+        }
+    }
 
     public static Columns needing(String... required) {
         return new Columns(List.of(required), List.of(), null, null);

@@ -109,10 +109,10 @@ public final class CsvInput {
     }
 
     private void readRows(Text text, BufferedReader lines, Header header, Consumer<Row> rows) throws IOException {
-        int lastColumn = header.namedWidth() - 1;
         Columns.Sum summed = columns.sum();
-        var last = new LastRow(
-                header, summed != null && summed.column().equals(header.names().get(lastColumn)));
+        var last = new LastRow(header, summed);
+        var points = new Points(header.isCommaSeparated());
+        boolean hasThreeDecimals = summed != null && summed.decimals() == 3;
         boolean endsInData = false;
         try (CSVParser parser = CSVParser.parse(lines, header.format())) {
             Iterator<CSVRecord> records = parser.iterator();
@@ -127,13 +127,15 @@ public final class CsvInput {
                 rows.accept(row);
                 // Past the largest amount it stays negative, which no total can be.
                 if (summed != null && sum >= 0) sum += summed.minorUnits().applyAsLong(row.text(summed.column()));
+                if (summed != null && hasThreeDecimals) points.see(row, row.text(summed.column()));
                 last.see(cells);
                 endsInData = true;
             }
         }
+        points.requireClear();
         if (!endsInData || text.endsWithLineEnd()) return;
         rowNumber--;
-        String oddity = last.oddity(text.endsWithQuote(), summed != null && summed.isVouchedFor());
+        String oddity = last.oddity(text.endsWithQuote());
         if (oddity != null) {
             throw failure("the file looks cut off, since it has no last line end and " + oddity
                     + "; if it is whole, add the line end");

@@ -41,6 +41,10 @@ record Header(CSVFormat format, List<String> names) {
         return Cells.trim(cell).toLowerCase(Locale.ROOT).replace(' ', '_');
     }
 
+    boolean isCommaSeparated() {
+        return format.getDelimiterString().equals(",");
+    }
+
     List<String> missing(List<String> wanted) {
         return wanted.stream().filter(column -> !names.contains(column)).toList();
     }

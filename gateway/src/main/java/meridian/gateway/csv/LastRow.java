@@ -1,75 +1,87 @@
 package meridian.gateway.csv;
 
-import java.util.List;
+import java.util.BitSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/// Notices a file that was cut off inside its last row. Many whole files have no last line end, so that alone says
-/// nothing: the row must also end unlike every other, or in a cell that would mean something else if it were cut.
+/// Notices a file that may have been cut off inside its last row. Many whole files have no last line end, so that alone
+/// says nothing: the row must also end in a cell that would mean something else if it were cut, or unlike every other.
 final class LastRow {
-    private static final int LONGEST = Long.SIZE - 1;
-
     /// The beginning of an account, or of a bank's name, is another one.
     private static final Set<String> NAMING = Set.of("from", "to", "account", "target", "identifier");
 
     /// Left empty, these stand for a default that may be the opposite of what was written.
     private static final Set<String> DEFAULTING = Set.of("action", "currency");
 
+    /// `1.25` is also the beginning of `1.250,00`.
+    private static final Pattern START_OF_THOUSANDS = Pattern.compile("[^0-9]*[1-9][0-9]{0,2}[.,][0-9]{1,3}");
+
     /// Fewer cells than this often have one length by chance.
     private static final int ROWS_THAT_SET_A_LENGTH = 5;
 
-    private final List<String> names;
-    private final int column;
-    private final boolean isAmount;
+    private final Header header;
+    private final Columns.@Nullable Sum sum;
+    private final int decimals;
 
-    /// A bit for each size that the earlier rows' last cells had: the decimals of an amount, or else the length.
-    private long earlierSizes;
-
+    // Of the earlier rows, and their last cells.
+    private final BitSet lengths = new BitSet();
+    private final BitSet decimalMarks = new BitSet();
     private long earlierRows;
-    private int narrowestEarlier = Integer.MAX_VALUE;
-    private String lastCell = "";
-    private int size;
-    private int width = -1;
+    private int narrowest = Integer.MAX_VALUE;
 
-    LastRow(Header header, boolean isAmount) {
-        names = header.names();
-        column = header.namedWidth() - 1;
-        this.isAmount = isAmount;
+    private String cell = "";
+    private int width;
+
+    LastRow(Header header, Columns.@Nullable Sum sum) {
+        this.header = header;
+        this.sum = sum;
+        decimals = sum == null ? 0 : sum.decimals();
     }
 
     void see(CSVRecord row) {
-        if (width >= 0) {
-            earlierSizes |= 1L << size;
+        if (width > 0) {
             earlierRows++;
-            narrowestEarlier = Math.min(narrowestEarlier, width);
+            narrowest = Math.min(narrowest, width);
+            lengths.set(cell.length());
+            if (hasAllDecimals()) decimalMarks.set(mark());
         }
         width = row.size();
-        lastCell = row.get(width - 1);
-        String cell = column < width ? Cells.trim(row.get(column)) : "";
-        size = Math.min(LONGEST, isAmount ? decimalsOf(cell) : cell.length());
+        cell = Cells.trim(row.get(width - 1));
     }
 
     /// Why the last row is in doubt, or null. It counts only if nothing follows that row in the file.
     @Nullable
-    String oddity(boolean isQuoted, boolean isSumKnown) {
-        String name = isQuoted || width > names.size() ? "" : names.get(width - 1);
-        if (NAMING.contains(name)) return "its last cell, " + Cells.quote(lastCell) + ", could be part of a longer one";
-        if (DEFAULTING.contains(name) && lastCell.isEmpty()) return "it ends where its " + name + " would be";
-        if (earlierRows == 0) return null;
-        if (width < narrowestEarlier) return "it has fewer cells than every other row";
-        boolean isUnlike = (earlierSizes >>> size & 1) == 0 && earlierSizes >>> size != 0;
-        if (isAmount)
-            return isUnlike && !isQuoted && !isSumKnown ? "its amount has decimals unlike every other row's" : null;
-        boolean othersAgree = earlierRows >= ROWS_THAT_SET_A_LENGTH && Long.bitCount(earlierSizes) == 1;
-        return isUnlike && othersAgree && !isQuoted ? "its last cell is shorter than every other row's" : null;
+    String oddity(boolean isQuoted) {
+        if (earlierRows > 0 && width < narrowest) return "it has fewer cells than every other row";
+        if (isQuoted || width > header.namedWidth()) return null;
+        String name = header.names().get(width - 1);
+        String longer = "its last cell, " + Cells.quote(cell) + ", could be part of a longer one";
+        if (NAMING.contains(name)) return longer;
+        if (sum != null && sum.column().equals(name)) return sum.isVouchedFor() || isWholeAmount() ? null : longer;
+        if (DEFAULTING.contains(name) && cell.isEmpty()) return "it ends where its " + name + " would be";
+        boolean othersAgree = earlierRows >= ROWS_THAT_SET_A_LENGTH && lengths.cardinality() == 1;
+        return othersAgree && cell.length() < lengths.length() - 1
+                ? "its last cell is shorter than every other row's"
+                : null;
     }
 
-    /// The digits after the last mark, whatever stands behind them.
-    private static int decimalsOf(String amount) {
-        int mark = Math.max(amount.lastIndexOf('.'), amount.lastIndexOf(','));
-        int end = mark + 1;
-        while (end < amount.length() && Character.isDigit(amount.charAt(end))) end++;
-        return mark < 0 ? 0 : end - mark - 1;
+    /// It ends in its currency, or in all its decimals after a mark that cannot be one between thousands.
+    private boolean isWholeAmount() {
+        if (!Character.isDigit(cell.charAt(cell.length() - 1))) return true;
+        if (!hasAllDecimals()) return false;
+        return header.isCommaSeparated()
+                || !START_OF_THOUSANDS.matcher(cell).matches()
+                || (decimalMarks.get(mark()) && decimalMarks.cardinality() == 1);
+    }
+
+    private boolean hasAllDecimals() {
+        if (decimals == 0 || cell.length() <= decimals) return false;
+        return (mark() == '.' || mark() == ',') && cell.indexOf(mark()) == cell.length() - decimals - 1;
+    }
+
+    private char mark() {
+        return cell.charAt(cell.length() - decimals - 1);
     }
 }
