@@ -3,6 +3,7 @@ package meridian.cli.consortium;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -23,7 +24,10 @@ public final class ApproveCommand implements Subcommand {
     public Integer call() throws IOException {
         OwnBank own = bank.open();
         ProposalFile proposed = ProposalFile.read(file, own.domain());
-        Terminal.note(own.name() + " approves: " + proposed.proposal().change().describe());
+        Review.check(proposed.proposal().change(), own.cluster());
+        Terminal.note(own.name() + " approves, until "
+                + Instant.ofEpochMilli(proposed.proposal().expiresMillis()) + ": "
+                + proposed.proposal().change().describe());
         PublicFiles.publish(
                 file, proposed.with(own.approve(proposed.proposal())).toJson());
         return 0;

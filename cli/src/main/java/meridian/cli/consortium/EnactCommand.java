@@ -36,6 +36,7 @@ public final class EnactCommand implements Subcommand {
         Proposal proposal = copies.getFirst().proposal();
         if (!copies.stream().allMatch(copy -> copy.proposal().equals(proposal)))
             throw new CommandFailure("the files hold different proposals");
+        Review.check(proposal.change(), cluster);
         var offered = copies.stream()
                 .flatMap(copy -> copy.approvals().stream())
                 .distinct()

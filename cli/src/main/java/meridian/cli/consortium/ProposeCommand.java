@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.PublicFiles;
@@ -16,6 +17,7 @@ import meridian.cli.layout.BankFolder;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.roster.Location;
@@ -31,12 +33,12 @@ import picocli.CommandLine.Parameters;
 public final class ProposeCommand extends CommandGroup {
     @Command(description = "Admit a new bank.")
     void admit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException {
-        draft.write(new Change.AdmitBank(described(description)));
+        draft.write(Change.AdmitBank::new, description);
     }
 
     @Command(description = "Readmit a convicted bank, or one that lost its keys, with all keys and nodes new.")
     void readmit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException {
-        draft.write(new Change.ReadmitBank(described(description)));
+        draft.write(Change.ReadmitBank::new, description);
     }
 
     @Command(description = "Stop a bank from paying, approving and holding a seat.")
@@ -102,10 +104,6 @@ public final class ProposeCommand extends CommandGroup {
         draft.write(new Change.SwitchRules(version, height));
     }
 
-    private static BankDescription described(Path file) {
-        return PublicFiles.read(file, json -> SignedDescription.fromJson(json).verified(Ed25519.SCHEME));
-    }
-
     /// The options that every proposal takes.
     static final class Draft {
         @Mixin
@@ -125,10 +123,23 @@ public final class ProposeCommand extends CommandGroup {
             if (Files.exists(out)) throw new CommandFailure(out + " already exists; choose another --out");
         }
 
+        void write(Function<BankDescription, Change> change, Path description) throws IOException {
+            SignedDescription signed = PublicFiles.read(description, SignedDescription::fromJson);
+            write(change.apply(signed.verified(Ed25519.SCHEME)), signed.signature());
+        }
+
         void write(Change change) throws IOException {
+            write(change, null);
+        }
+
+        private void write(Change change, @Nullable Signature descriptionSignature) throws IOException {
             requireNewFile();
+            Review.check(change, dir.open());
             var file = new ProposalFile(
-                    dir.open().genesis().hash(), ProposalFile.propose(change, Duration.ofDays(days)), List.of());
+                    dir.open().genesis().hash(),
+                    ProposalFile.propose(change, Duration.ofDays(days)),
+                    descriptionSignature,
+                    List.of());
             Terminal.note("Proposing to " + change.describe());
             PublicFiles.publish(out, file.toJson());
         }

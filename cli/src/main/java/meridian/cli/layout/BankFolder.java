@@ -28,8 +28,10 @@ import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Location;
+import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
+import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.server.http.HttpSettings;
 import meridian.transport.process.DurableFiles;
@@ -134,13 +136,24 @@ public final class BankFolder {
         if (!balances.state().equals(genesis.opening()))
             throw new CommandFailure("the opening balances are not those of this genesis");
         Bank admitted = roster.roster().bankNamed(bank.name());
-        if (admitted == null || !admitted.governanceKey().equals(bank.governanceKey())) {
+        if (admitted == null || !isAsDescribed(admitted, roster.roster())) {
             throw new CommandFailure("the roster does not list " + bank.name()
                     + " with these keys; export it after the admission took effect");
         }
         install(dir, genesis, balances);
         DurableFiles.replace(dir.resolve(RosterFile.NAME), roster.toJson());
         writeProcesses(genesis, gatewayPort);
+    }
+
+    private boolean isAsDescribed(Bank admitted, Roster roster) {
+        return admitted.withStanding(false, false).equals(bank.toBank(admitted.index()))
+                && roster.nodes().stream()
+                        .filter(node -> node.bank() == admitted.index())
+                        .map(Node::identityKey)
+                        .toList()
+                        .equals(bank.nodes().stream()
+                                .map(NodeDescription::identityKey)
+                                .toList());
     }
 
     private static void install(Path dir, Genesis genesis, OpeningBalances balances) throws IOException {

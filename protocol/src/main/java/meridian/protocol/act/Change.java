@@ -40,7 +40,7 @@ public sealed interface Change extends Writable {
         TREASURY
     }
 
-    /// The change in plain words, for those who are asked to approve it.
+    /// The change in plain words, for those who are asked to approve it. No two changes have the same words.
     String describe();
 
     /// A change that one bank may make alone.
@@ -66,7 +66,12 @@ public sealed interface Change extends Writable {
         }
     }
 
-    record AdmitBank(BankDescription bank) implements Change {
+    /// A change that takes all of a bank's keys from its description.
+    sealed interface OfDescription extends Change {
+        BankDescription bank();
+    }
+
+    record AdmitBank(BankDescription bank) implements OfDescription {
         @Override
         public String describe() {
             return "admit " + withNodes(bank);
@@ -79,7 +84,7 @@ public sealed interface Change extends Writable {
     }
 
     /// Replaces all of a bank's keys and nodes, and lifts its bar. It also serves a bank that lost its keys.
-    record ReadmitBank(BankDescription bank) implements Change {
+    record ReadmitBank(BankDescription bank) implements OfDescription {
         @Override
         public String describe() {
             return "readmit " + withNodes(bank);
@@ -252,7 +257,9 @@ public sealed interface Change extends Writable {
 
     private static String withNodes(BankDescription bank) {
         return bank.name() + " with the governance key " + bank.governanceKey()
-                + (bank.treasuryKey() == null ? "" : ", the treasury key " + bank.treasuryKey())
+                + (bank.treasuryKey() == null ? ", no treasury key" : ", the treasury key " + bank.treasuryKey())
+                + ", the payment key " + bank.paymentKey() + ", the gateway key " + bank.gatewayKey()
+                + (bank.bic() == null ? ", no BIC" : ", the BIC " + bank.bic())
                 + bank.nodes().stream()
                         .map(node -> " and the " + spelledOut(node))
                         .collect(Collectors.joining());
@@ -261,6 +268,6 @@ public sealed interface Change extends Writable {
     private static String spelledOut(NodeDescription node) {
         String where = node.address() + (node.location().isKnown() ? " in " + node.location() : "");
         return Json.nameOf(node.role()) + " " + node.name() + " at " + where + " with the identity key "
-                + node.identityKey();
+                + node.identityKey() + (node.votingKey() == null ? "" : " and the voting key " + node.votingKey());
     }
 }

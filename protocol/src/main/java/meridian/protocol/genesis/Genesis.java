@@ -16,6 +16,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
@@ -76,6 +77,14 @@ public final class Genesis implements Writable {
         var founders = banks.stream().map(bank -> bank.verified(scheme)).toList();
         var genesis = new Genesis(LATEST_RULES, currency, decimals, opening, parameters, founders);
         genesis.roster.keys().forEach(key -> require(scheme.isValidKey(key), key + " is not a usable key"));
+        for (BankDescription founder : founders) {
+            require(
+                    founders.stream()
+                                    .filter(other -> Names.isSameBic(founder.bic(), other.bic()))
+                                    .count()
+                            <= 1,
+                    "two banks claim the BIC " + founder.bic());
+        }
         return genesis;
     }
 

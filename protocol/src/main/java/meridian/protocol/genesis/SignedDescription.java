@@ -20,11 +20,13 @@ public record SignedDescription(BankDescription bank, Signature signature) {
         return new SignedDescription(bank, new SigningDomain(Hash.ZERO, scheme).sign(governance, bank));
     }
 
+    public boolean holds(SignatureScheme scheme) {
+        return new SigningDomain(Hash.ZERO, scheme).verify(bank.governanceKey(), bank, signature);
+    }
+
     /// The description, if its signature holds.
     public BankDescription verified(SignatureScheme scheme) {
-        require(
-                new SigningDomain(Hash.ZERO, scheme).verify(bank.governanceKey(), bank, signature),
-                "the description of " + bank.name() + " was changed after it was signed");
+        require(holds(scheme), "the description of " + bank.name() + " was changed after it was signed");
         return bank;
     }
 

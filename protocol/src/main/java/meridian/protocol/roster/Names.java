@@ -37,4 +37,9 @@ public final class Names {
     public static void checkBic(@Nullable String bic) {
         require(bic == null || BIC.matcher(bic).matches(), "a BIC has 8 or 11 capitals and digits");
     }
+
+    /// A BIC of 8 characters is short for one that ends in `XXX`.
+    public static boolean isSameBic(@Nullable String one, @Nullable String other) {
+        return one != null && other != null && (one + "XXX").regionMatches(0, other + "XXX", 0, 11);
+    }
 }

@@ -1,4 +1,5 @@
 package meridian.cli.consortium;
+import meridian.protocol.genesis.SignedDescription;
 
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -52,13 +53,10 @@ class ConsortiumFilesFuzzTest {
 
     @Test
     void proposals() {
-        var proposal = new Proposal(
-                7,
-                1_800_000_000_000L,
-                new Change.AdmitBank(CONSORTIUM.genesis().founders().getFirst()));
-        var good = new ProposalFile(DOMAIN.ledger(), proposal, List.of(Approval.of(proposal, "B01", GOVERNOR, DOMAIN)));
-
-        fuzz(Json.parse(good.toJson()), "proposal", input -> {
+        var founder = CONSORTIUM.genesis().founders().getFirst();
+var proposal = new Proposal(7, 1_800_000_000_000L, new Change.AdmitBank(founder));
+var good = new ProposalFile(DOMAIN.ledger(), proposal, SignedDescription.sign(founder, GOVERNOR, DOMAIN.scheme()).signature(), List.of(Approval.of(proposal, "B01", GOVERNOR, DOMAIN)));
+fuzz(Json.parse(good.toJson()), "proposal", input -> {
             ProposalFile read = ProposalFile.read(saved(input), DOMAIN);
             assertEquals(
                     Json.parse(input).get("change").asString(),
