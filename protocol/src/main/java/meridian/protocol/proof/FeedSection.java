@@ -5,6 +5,7 @@ import java.util.List;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -12,8 +13,15 @@ import meridian.protocol.wire.Writer;
 
 /// All of one bank's feed entries at one height, still packed.
 public record FeedSection(long height, Bytes packed) implements Writable {
-    /// A full block of transfers inside one bank makes just under three times its size in entries.
-    public static final int MAX_BYTES = 3 * Limits.BLOCK_BYTES;
+    /// The smallest post or void of a hold. No other operation makes as much of a feed for its size.
+    private static final int DECISION_BYTES = Operations.TRANSFER_BYTES + 16;
+
+    /// Both sides' entries of a hold's end, with the hold's longest reference, which is not in that block.
+    private static final int HOLD_END_BYTES = 2 * (55 + 32);
+
+    /// A block of one bank's decisions on its own holds, in which the most holds expire and the day ends.
+    public static final int MAX_BYTES =
+            (Limits.BLOCK_BYTES / DECISION_BYTES + Effects.MAX_EXPIRED + 2) * HOLD_END_BYTES;
 
     public List<FeedEntry> entries() {
         var entries = new ArrayList<FeedEntry>();
