@@ -3,6 +3,7 @@ package meridian.protocol.crypto;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Provider;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
@@ -83,7 +84,11 @@ public final class Ed25519 implements SignatureScheme {
     }
 
     private static KeyFactory keys() throws GeneralSecurityException {
-        return KeyFactory.getInstance("Ed25519", NativeCrypto.provider());
+        Provider provider = NativeCrypto.provider();
+        // It has no such factory if the host program loaded it first. It then converts the JDK's keys at each use.
+        return provider.getService("KeyFactory", "Ed25519") != null
+                ? KeyFactory.getInstance("Ed25519", provider)
+                : KeyFactory.getInstance("Ed25519");
     }
 
     private static java.security.Signature newEngine() {
