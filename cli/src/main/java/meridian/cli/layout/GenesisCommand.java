@@ -1,5 +1,6 @@
 package meridian.cli.layout;
 
+import meridian.protocol.roster.Parameter;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +77,7 @@ public final class GenesisCommand extends CommandGroup {
         var values =
                 new TreeMap<>(meridian.protocol.roster.Parameters.defaults().values());
         if (settings != null) values.putAll(settings);
+        values.forEach((name, value) -> Parameter.named(name).checkProposed(value));
         Opening opening = Opening.read(accounts, new Spellings(currency, Opening.decimalsOf(currency), names));
         Genesis genesis = folder.build(opening, new meridian.protocol.roster.Parameters(values), founders);
         Terminal.note("The genesis %s has %d banks, %d seats, and %s %s in %d accounts"

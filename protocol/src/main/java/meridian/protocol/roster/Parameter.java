@@ -56,6 +56,23 @@ public enum Parameter {
         require(value >= min && value <= max, this + " must be from " + min + " to " + max);
     }
 
+    /// For a value that is yet to be agreed. The bounds of the state must together fit in a snapshot. [#check] allows
+    /// more, since what a released ledger has agreed must still be read.
+    public void checkProposed(long value) {
+        check(value);
+        require(
+                value <= mostProposed(),
+                this + " can be at most " + mostProposed() + ", or no snapshot could hold the state");
+    }
+
+    public long mostProposed() {
+        return switch (this) {
+            case NEW_ACCOUNTS -> 600_000_000;
+            case OPEN_HOLDS, FUNDING_REFERENCES -> 30_000_000;
+            default -> max;
+        };
+    }
+
     @Override
     public String toString() {
         return Json.nameOf(this);
