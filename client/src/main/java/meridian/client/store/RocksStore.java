@@ -143,12 +143,13 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         }
     }
 
-    /// A full disk or too many open files are not damage, and dropping the index would not help.
-    private static boolean isDamage(RocksDBException e) {
+    /// A full disk or too many open files are not damage, and dropping the index would not help. A bad sector is.
+    static boolean isDamage(RocksDBException e) {
         Status status = e.getStatus();
         return status == null
                 || status.getCode() != Status.Code.IOError
-                || String.valueOf(e.getMessage()).contains("No such file");
+                || String.valueOf(e.getMessage()).contains("No such file")
+|| String.valueOf(e.getMessage()).contains("Input/output error");
     }
 
     @Override
