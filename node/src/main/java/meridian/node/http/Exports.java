@@ -104,15 +104,19 @@ final class Exports {
         }
     }
 
-    /// With a `from`, the caller wants every height, so a gap is refused. Without, it gets what the node holds.
     private List<HeightRange> held(long from, long to) {
-        long first = Math.max(from, 1);
         long last = Math.min(to, onLog(BlockStore::newestHeight));
-        List<HeightRange> ranges = onLog(store -> store.holdings().ranges()).stream()
+        return unbroken(onLog(store -> store.holdings().ranges()), from, last);
+    }
+
+    /// A gap is refused. Without a `from`, which is then negative, it begins at the oldest block that the node holds.
+    static List<HeightRange> unbroken(List<HeightRange> held, long from, long last) {
+        long first = from >= 0 || held.isEmpty() ? Math.max(from, 1) : held.getFirst().first();
+        List<HeightRange> ranges = held.stream()
                 .filter(range -> Math.max(range.first(), first) <= Math.min(range.last(), last))
                 .map(range -> new HeightRange(Math.max(range.first(), first), Math.min(range.last(), last)))
                 .toList();
-        if (from >= 0 && first <= last && !ranges.equals(List.of(new HeightRange(first, last)))) {
+        if (first <= last && !ranges.equals(List.of(new HeightRange(first, last)))) {
             throw new HttpError(410, "not_held", "this node lacks some blocks from " + first + " to " + last);
         }
         return ranges;
