@@ -1,6 +1,5 @@
 package meridian.cli.layout;
 
-import meridian.protocol.roster.Parameter;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import meridian.protocol.genesis.Endorsement;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.proof.RosterFile;
+import meridian.protocol.roster.Parameter;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.membership.Crowding;
 import org.jspecify.annotations.Nullable;

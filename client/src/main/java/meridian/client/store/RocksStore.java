@@ -149,7 +149,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         return status == null
                 || status.getCode() != Status.Code.IOError
                 || String.valueOf(e.getMessage()).contains("No such file")
-|| String.valueOf(e.getMessage()).contains("Input/output error");
+                || String.valueOf(e.getMessage()).contains("Input/output error");
     }
 
     @Override

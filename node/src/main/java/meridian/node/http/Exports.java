@@ -111,7 +111,9 @@ final class Exports {
 
     /// A gap is refused. Without a `from`, which is then negative, it begins at the oldest block that the node holds.
     static List<HeightRange> unbroken(List<HeightRange> held, long from, long last) {
-        long first = from >= 0 || held.isEmpty() ? Math.max(from, 1) : held.getFirst().first();
+        long first = from >= 0 || held.isEmpty()
+                ? Math.max(from, 1)
+                : held.getFirst().first();
         List<HeightRange> ranges = held.stream()
                 .filter(range -> Math.max(range.first(), first) <= Math.min(range.last(), last))
                 .map(range -> new HeightRange(Math.max(range.first(), first), Math.min(range.last(), last)))

@@ -2,6 +2,7 @@ package meridian.node.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+
 import java.util.List;
 import meridian.replica.storage.HeightRange;
 import meridian.server.http.HttpError;

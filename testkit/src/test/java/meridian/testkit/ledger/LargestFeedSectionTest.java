@@ -1,6 +1,5 @@
 package meridian.testkit.ledger;
 
-import meridian.protocol.message.Finding;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.UUID;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.message.Finding;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;

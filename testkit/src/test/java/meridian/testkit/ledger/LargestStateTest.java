@@ -1,8 +1,9 @@
 package meridian.testkit.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.stream.LongStream;
 import meridian.protocol.act.Change;
 import meridian.protocol.roster.Parameter;
@@ -22,7 +23,12 @@ class LargestStateTest {
                 Parameter.OPEN_HOLDS.mostProposed(),
                 Parameter.FUNDING_REFERENCES.mostProposed());
         long approvals = 2 * 131_072;
-        long chunks = LongStream.of(bound.accountLeaves(), bound.heldLeaves(), 2 * bound.holds(), approvals, bound.fundingReferences())
+        long chunks = LongStream.of(
+                        bound.accountLeaves(),
+                        bound.heldLeaves(),
+                        2 * bound.holds(),
+                        approvals,
+                        bound.fundingReferences())
                 .map(records -> new Chunking(1, Math.toIntExact(records), Manifest.DEFAULT_CHUNK_LEVEL).chunks())
                 .sum();
         assertTrue(chunks <= Manifest.MAX_CHUNKS, chunks + " chunks");

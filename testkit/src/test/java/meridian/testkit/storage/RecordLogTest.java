@@ -78,6 +78,16 @@ class RecordLogTest {
     }
 
     @Test
+    void damageToTheLastVoteIsNoTornTailEvenAfterAPowerLoss() {
+        RecordLog log = RecordLog.open(volume.disk(), SEGMENT_BYTES, dice, _ -> {});
+        log.append(dice.bytes(20));
+        log.sync();
+        volume.loseAllUnsynced();
+        flip(volume, segments().getFirst(), FIRST_RECORD_OFFSET + 10);
+        assertThrows(DamagedLogException.class, () -> replay(open(volume)));
+    }
+
+    @Test
     void aLostOrTruncatedSegmentOrHeaderIsReported() {
         RecordLog log = open(volume);
         for (int i = 0; i < 12; i++) log.append(dice.bytes(150));
