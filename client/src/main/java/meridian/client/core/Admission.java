@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.UUID;
 import meridian.client.Basis;
@@ -12,7 +13,8 @@ import meridian.protocol.operation.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /// The exactly-once rule, applied to one submission: an id that is known gets its first outcome or a conflict, and
-/// only an id that is neither in the outbox nor in the index is ever signed.
+/// only an id that is neither in the outbox nor in the index is ever signed. A conflict is final, so it waits until the
+/// operation that causes it is certified.
 final class Admission {
     /// Why new ids are turned away.
     record Denial(Status status, String reason) {
@@ -29,6 +31,8 @@ final class Admission {
     private final byte[] packed;
     private final OperationCursor cursor;
     private int position;
+    /// The last parcel that held an id and had no certificate.
+    private @Nullable Parcel awaited;
 
     private Admission(
             GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
@@ -75,10 +79,15 @@ final class Admission {
         int start = cursor.start();
         boolean allNew = true;
         var ids = new HashSet<UUID>();
-        var unknown = new HashSet<Integer>();
+        var unknown = new ArrayList<Integer>();
+        boolean isDecided = false;
+        Parcel undecided = null;
         for (; ; cursor.next(), position++) {
+            awaited = null;
             boolean isNew = !submission.isAnswered(position) && !replay();
             if (isNew) unknown.add(position);
+            else if (awaited == null) isDecided = true;
+            else if (undecided == null) undecided = awaited;
             allNew &= ids.add(cursor.id()) && isNew;
             if (!cursor.linked()) break;
         }
@@ -89,11 +98,18 @@ final class Admission {
             cursor.seek(start);
             cursor.next();
             admitNew(count, bytes);
-        } else if (denial != null && denial.status() == Status.PENDING) {
-            unknown.forEach(member -> submission.answer(member, denial.status(), denial.reason()));
-        } else {
+        } else if (denial != null || submission.hasOpenAnswer()) {
+            unknown.forEach(this::leavePending);
+        } else if (isDecided || undecided == null) {
             unknown.forEach(member -> submission.answer(member, Status.CONFLICT, Reasons.LINKED_ID_REUSED));
+        } else {
+            for (int member : unknown) undecided.conflictOnceCertified(0, submission, member, Reasons.LINKED_ID_REUSED);
         }
+    }
+
+    /// If it waited, a later life could sign it, though positions before it have been turned away.
+    private void leavePending(int member) {
+        submission.answer(member, Status.PENDING, denial == null ? Reasons.TIMEOUT : denial.reason());
     }
 
     /// Takes `count` operations from the cursor on, and leaves it at the last of them.
@@ -114,8 +130,11 @@ final class Admission {
             Parcel parcel = open.parcel(handle);
             int slot = open.slot(handle);
             Link link = parcel.result();
+            if (!parcel.isCertifiedFor(submission)) awaited = parcel;
             if (!parcel.holds(slot, packed, cursor) && !agreesWithAnother(parcel.isCancel(slot))) {
-                submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
+                if (parcel.isCertifiedFor(submission)) submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
+                else if (denial != null) leavePending(position);
+                else parcel.conflictOnceCertified(slot, submission, position, Reasons.ID_REUSED);
             } else if (link == null) {
                 parcel.await(slot, submission, position);
             } else {

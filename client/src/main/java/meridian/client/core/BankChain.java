@@ -2,6 +2,7 @@ package meridian.client.core;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.core.ChainPages.Page;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// The gateway's copy of its bank's chain, which is what the index holds or is about to. It grows only by certified
 /// results, each naming the one before, so no node can leave a batch out. What was not pushed is pulled.
 final class BankChain {
+    private static final System.Logger LOG = System.getLogger(BankChain.class.getName());
     /// More than a busy gateway signs between two flushes of its index.
     private static final int TAIL_BATCHES = 1024;
 
@@ -59,13 +61,20 @@ final class BankChain {
     private boolean pulling;
     private long nextPullNanos;
     private int generation;
+    private boolean isClearing;
+    /// The last height that a restart ceremony kept, until a certificate from there on has vouched for this chain.
+    private long doubtedBelow;
 
-    BankChain(Environment environment, Queries queries, Listener listener) {
+    private int restarts;
+
+    /// @param restartHeight see [Certificates#restartHeight]
+    BankChain(Environment environment, Queries queries, long restartHeight, Listener listener) {
         this.environment = environment;
         this.loop = environment.loop();
         this.pages = new ChainPages(environment, queries);
         this.listener = listener;
         marker = environment.store().marker();
+        doubtedBelow = length() == 0 ? 0 : restartHeight;
         nextPullNanos = loop.nanoTime();
     }
 
@@ -106,6 +115,16 @@ final class BankChain {
         return isCurrent() && length() >= longestHeld && unindexedOperations == 0;
     }
 
+    /// Whether a restart ceremony may have voided some of it.
+    boolean isDoubted() {
+        return doubtedBelow > 0;
+    }
+
+    /// Whether answers may rest on the index.
+    boolean isTrusted() {
+        return !isDoubted() && !isClearing;
+    }
+
     int unindexedOperations() {
         return unindexedOperations;
     }
@@ -120,6 +139,7 @@ final class BankChain {
         var head = requireNonNull(marker.head().after(link.batch()), "a certified batch is not at the head");
         marker = new Marker(head, result.height(), result.hash());
         voucher = certificate;
+        vouchedAt(certificate.statement().height());
         failures.reset();
         nextPullNanos = loop.nanoTime();
         // An opening weighs one, so that a long run of them is paced too.
@@ -145,7 +165,32 @@ final class BankChain {
         headSeen = false;
         shownHead = ChainHead.EMPTY;
         unindexedOperations = 0;
-        whenStored(environment.store().clear(), () -> {});
+        doubtedBelow = 0;
+        isClearing = true;
+        whenStored(environment.store().clear(), () -> isClearing = false);
+    }
+
+    /// A restart ceremony has ended an epoch at this height. What was read from disk may be from before it or after.
+    void restarted(long lastHeight) {
+        restarts++;
+        pages.forget();
+        boolean isVoid = voucher != null && marker.height() > lastHeight;
+        voucher = null;
+        knownLength = 0;
+        headSeen = false;
+        shownHead = ChainHead.EMPTY;
+        doubtedBelow = length() == 0 ? 0 : lastHeight;
+        if (isVoid) nothingCertifiedAbove(lastHeight);
+    }
+
+    /// Drops a doubted chain that reaches above the ledger, which might take hours to get there.
+    void nothingCertifiedAbove(long height) {
+        if (!isDoubted() || marker.height() <= height) return;
+        LOG.log(
+                Level.ERROR,
+                "a restart ceremony has voided what %s was told of heights %d to %d: send those operations again"
+                        .formatted(environment.bankName(), doubtedBelow + 1, marker.height()));
+        clear();
     }
 
     /// Compares with the bank's state in a certified block.
@@ -157,6 +202,7 @@ final class BankChain {
             listener.diverged(voucher, anchor.certificate());
             return;
         }
+        if (sequence == length()) vouchedAt(anchor.commit().height());
         headSeen = true;
         knownLength = Math.max(knownLength, sequence);
         if (sequence > shownHead.sequence()) shownHead = state.head();
@@ -182,6 +228,10 @@ final class BankChain {
         if (mayPull()) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
     }
 
+    private void vouchedAt(long height) {
+        if (height >= doubtedBelow) doubtedBelow = 0;
+    }
+
     /// Each pull is a search of a node's log, so one that fails is not repeated at once.
     private boolean mayPull() {
         return !pulling && loop.nanoTime() - nextPullNanos >= 0;
@@ -194,9 +244,10 @@ final class BankChain {
 
     private void pull(CompletableFuture<Page> coming) {
         pulling = true;
+        int restartsBefore = restarts;
         var _ = coming.whenComplete((page, _) -> loop.post(() -> {
             pulling = false;
-            if (page != null) take(page);
+            if (page != null && restarts == restartsBefore) take(page);
             else nextPullNanos = loop.nanoTime() + failures.failed();
         }));
     }

@@ -23,6 +23,10 @@ final class Certificates {
         /// A certificate that was not among those remembered.
         void certified(Certificate<Commit> certificate);
 
+        /// A restart ceremony has ended an epoch here. Whatever was certified before may be void. It comes before
+        /// [#committeeChanged].
+        void restarted(Commit last);
+
         void committeeChanged(Committee previous, Committee next);
 
         /// Two valid certificates that no honest quorum would both sign.
@@ -35,18 +39,28 @@ final class Certificates {
     private EpochChain epochs;
     private long height;
     private long heightSeenNanos;
+    private long restartHeight;
 
     Certificates(Environment environment, SignatureScheme scheme, Listener listener) {
         this.loop = environment.loop();
         this.listener = listener;
         this.epochs = EpochChain.of(environment.genesis(), scheme).extend(environment.handovers());
+        for (Handover handover : environment.handovers()) {
+            if (handover instanceof Handover.Restarted)
+                restartHeight = handover.last().height();
+        }
     }
 
     EpochChain epochs() {
         return epochs;
     }
 
-    /// The highest certified height seen, which is the floor for reads.
+    /// The last height that the newest restart ceremony kept, or 0 if none is known.
+    long restartHeight() {
+        return restartHeight;
+    }
+
+    /// The highest certified height seen on the present chain, which is the floor for reads.
     long height() {
         return height;
     }
@@ -98,7 +112,7 @@ final class Certificates {
             height = commit.height();
             heightSeenNanos = loop.nanoTime();
         }
-        if (commit.endsEpoch() && commit.epoch() == epochs.epoch()) extend(List.of(Handover.of(certificate)));
+        if (commit.endsEpoch() && commit.epoch() == epochs.epoch()) extend(Handover.of(certificate));
         listener.certified(certificate);
         return true;
     }
@@ -110,19 +124,27 @@ final class Certificates {
                 boolean known = handover.equals(epochs.endOf(handover.last().epoch()));
                 if (!known && verify(certificate) == null) return;
             }
-            if (handover.last().epoch() == epochs.epoch() && !extend(List.of(handover))) return;
+            if (handover.last().epoch() == epochs.epoch() && !extend(handover)) return;
         }
     }
 
-    private boolean extend(List<Handover> handovers) {
+    private boolean extend(Handover handover) {
         Committee previous = epochs.current();
         try {
-            epochs = epochs.extend(handovers);
+            epochs = epochs.extend(handover);
         } catch (MalformedException _) {
             return false;
         }
-        // Nothing after the end of an epoch counts, which matters when a restart ceremony drew the line.
+        // Nothing after the end of an epoch counts.
         recent.tailMap(epochs.current().firstHeight()).clear();
+        if (handover instanceof Handover.Restarted) {
+            // The abandoned branch may have begun below the line.
+            recent.clear();
+            restartHeight = handover.last().height();
+            if (height == 0) heightSeenNanos = loop.nanoTime();
+            height = restartHeight;
+            listener.restarted(handover.last());
+        }
         listener.committeeChanged(previous, epochs.current());
         return true;
     }

@@ -149,7 +149,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         Roster roster = rosters.current();
         if (!tenure.isLive() || !roster.hasBank(environment.bank())) return;
         Letter letter = Letter.open(relay, certificates.epochs().domain(), roster.bank(environment.bank()));
-        if (letter == null) return;
+        if (letter == null || letter.restartHeight() != certificates.restartHeight()) return;
         if (letter.kind().isFromWriter()) {
             spare.receive(carrier, letter);
         } else if (letter.opening().equals(tenure.opening())) {
@@ -201,6 +201,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
                                 environment.bankName(), certificate.statement().height()));
         forks.keepVoided(certificate);
         results.retract(proofs);
+    }
+
+    @Override
+    public void restarted(Commit last) {
+        floor.restarted(last.height());
+        tenure.restarted(last.height());
+        spare.restarted();
     }
 
     @Override
@@ -352,6 +359,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         early.present();
         spare.poll();
         rosters.poll();
+        if (tenure.chain().isDoubted() && tenure.isLive()) {
+            var _ = floor.confirm(loop.nanoTime() + POLL.toNanos()).thenAccept(tenure.chain()::nothingCertifiedAbove);
+        }
         if (!floor.isKnown() && tenure.isLive()) {
             var _ = floor.confirm(loop.nanoTime() + POLL.toNanos());
         }

@@ -118,6 +118,13 @@ final class Floor {
         highestReturned = Math.max(highestReturned, height);
     }
 
+    /// A restart ceremony has voided every height above this one.
+    void restarted(long lastHeight) {
+        highestReturned = Math.min(highestReturned, lastHeight);
+        lastConfirmed = Math.min(lastConfirmed, lastHeight);
+        ofEarlierLives = Math.min(ofEarlierLives, lastHeight);
+    }
+
     boolean holdsEarlyAbove(long height) {
         return highestEarly > height;
     }

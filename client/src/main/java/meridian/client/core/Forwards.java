@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
 import meridian.client.Lookup;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
@@ -59,6 +60,7 @@ final class Forwards {
     }
 
     void submit(Submission submission) {
+        if (submission.hasOpenAnswer()) callers.leavePending(submission, Reasons.NOT_THE_WRITER);
         if (line == null || onTheLine.contains(submission)) return;
         unsent.add(submission);
         sendMore();

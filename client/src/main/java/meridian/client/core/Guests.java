@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
@@ -62,6 +61,7 @@ final class Guests {
     private final class Guest {
         final Hash opening;
         final long spare;
+        final long restartHeight;
         final long number = environment.random().nextLong() | 1;
         final Line line = new Line(loop, this::carry);
         final Set<Submission> waiting = new LinkedHashSet<>();
@@ -76,6 +76,7 @@ final class Guests {
         Guest(Letter first, Peer.Node carrier) {
             opening = first.opening();
             spare = first.spare();
+            restartHeight = first.restartHeight();
             route = carrier;
         }
 
@@ -123,7 +124,7 @@ final class Guests {
                     errand.await(),
                     loop.nanoTime(),
                     loop.nanoTime() + errand.timeoutNanos());
-            errand.answered().stream().forEach(position -> submission.answer(position, Status.PENDING, ""));
+            errand.answered().stream().forEach(submission::skip);
             waiting.add(submission);
             var _ = submission.future().thenAccept(answers -> {
                 waiting.remove(submission);
@@ -142,7 +143,7 @@ final class Guests {
 
         private ClientMessage.Relay signed(Line.Frame frame) {
             var kind = fitness.isStalled() ? Letter.Kind.STALLED : Letter.Kind.REPLY;
-            return tenure.sign(new Letter(kind, opening, spare, number, serial, frame));
+            return tenure.sign(new Letter(kind, opening, spare, number, serial, frame, restartHeight));
         }
 
         void close() {

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 /// @param spare drawn by the spare for that life
 /// @param line drawn by the writer, or zero until the spare has been told
 /// @param serial a spare counts its letters, and the writer gives the highest that it has had
-record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.Frame frame) implements Signable {
+/// @param restartHeight its sender's [Certificates#restartHeight]. Gateways that differ in it do not hear each other,
+///     since one of them may still believe what was voided
+record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.Frame frame, long restartHeight)
+        implements Signable {
     enum Kind {
         /// From the spare, through one member.
         FORWARD,
@@ -39,12 +42,18 @@ record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.
 
     @Override
     public String purpose() {
-        return "gateway-letter/1";
+        return "gateway-letter/2";
     }
 
     @Override
     public void write(Writer out) {
-        out.u8(kind.ordinal()).put(opening).i64(spare).i64(line).u64(serial).put(frame);
+        out.u8(kind.ordinal())
+                .put(opening)
+                .i64(spare)
+                .i64(line)
+                .u64(serial)
+                .put(frame)
+                .u64(restartHeight);
     }
 
     /// A probe asks each member for a receipt.
@@ -58,7 +67,13 @@ record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.
         try {
             var in = new Reader(relay.letter().array());
             var letter = new Letter(
-                    in.oneOf(Kind.values()), Hash.read(in), in.i64(), in.i64(), in.u64(), Line.Frame.read(in));
+                    in.oneOf(Kind.values()),
+                    Hash.read(in),
+                    in.i64(),
+                    in.i64(),
+                    in.u64(),
+                    Line.Frame.read(in),
+                    in.u64());
             PublicKey key = PublicKey.read(in);
             Signature signature = in.whole(Signature::read);
             return bank.paymentKeys().contains(key) && domain.verify(key, letter, signature) ? letter : null;

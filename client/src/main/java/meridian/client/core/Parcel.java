@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Status;
@@ -25,9 +26,13 @@ final class Parcel {
         final Submission submission;
         final int position;
         final int slot;
+        /// The reason of the conflict that they get in place of the outcomes, if any.
+        final @Nullable String conflict;
+
         int length = 1;
 
-        Run(Submission submission, int position, int slot) {
+        Run(Submission submission, int position, int slot, @Nullable String conflict) {
+            this.conflict = conflict;
             this.submission = submission;
             this.position = position;
             this.slot = slot;
@@ -155,10 +160,24 @@ final class Parcel {
     void await(int slot, Submission submission, int position) {
         if (early != null && submission.takes(earlyBasis)) {
             tell(early, earlyBasis, slot, submission, position);
-        } else if (!extendLastRun(slot, submission, position)) {
-            runs.add(new Run(submission, position, slot));
-            if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
+        } else if (!extendLastRun(slot, submission, position, null)) {
+            add(new Run(submission, position, slot, null));
         }
+    }
+
+    /// Whether it has a certificate that this submission takes.
+    boolean isCertifiedFor(Submission submission) {
+        return result != null || (early != null && submission.takes(earlyBasis));
+    }
+
+    /// Gives a position a conflict once this parcel [#isCertifiedFor] it. Until then a takeover could void the parcel.
+    void conflictOnceCertified(int slot, Submission submission, int position, String reason) {
+        if (!extendLastRun(slot, submission, position, reason)) add(new Run(submission, position, slot, reason));
+    }
+
+    private void add(Run run) {
+        runs.add(run);
+        if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
     }
 
     /// Answers those of its callers who take an early certificate.
@@ -193,7 +212,10 @@ final class Parcel {
         var due = new ArrayList<Run>(runs.size());
         runs.removeIf(run -> run.submission.takes(basis) && due.add(run));
         for (Run run : due) {
-            for (int i = 0; i < run.length; i++) tell(proven, basis, run.slot + i, run.submission, run.position + i);
+            for (int i = 0; i < run.length; i++) {
+                if (run.conflict == null) tell(proven, basis, run.slot + i, run.submission, run.position + i);
+                else run.submission.answer(run.position + i, Status.CONFLICT, run.conflict);
+            }
         }
         return due;
     }
@@ -214,12 +236,13 @@ final class Parcel {
         }
     }
 
-    private boolean extendLastRun(int slot, Submission submission, int position) {
+    private boolean extendLastRun(int slot, Submission submission, int position, @Nullable String conflict) {
         if (runs.isEmpty()) return false;
         Run last = runs.getLast();
         boolean adjoins = last.submission.equals(submission)
                 && last.position + last.length == position
-                && last.slot + last.length == slot;
+                && last.slot + last.length == slot
+                && Objects.equals(last.conflict, conflict);
         if (adjoins) last.length++;
         return adjoins;
     }

@@ -62,4 +62,9 @@ final class ProvenBatches {
         }
         return null;
     }
+
+    void clear() {
+        recent.clear();
+        bytes = 0;
+    }
 }

@@ -186,7 +186,10 @@ final class Reads {
     /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
     Lookup find(UUID id) {
         Lookup found = tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
-        return isCertified(found) ? new Lookup(found.answer(), found.kind(), floor.certifiedHeight()) : found;
+        Answer answer = found.answer();
+        if (answer == null || !isCertified(found)) return found;
+        floor.returned(answer.height());
+        return new Lookup(answer, found.kind(), floor.certifiedHeight());
     }
 
     private static boolean isCertified(Lookup lookup) {

@@ -132,6 +132,11 @@ final class Spare {
         if (letter.line() == lineNumber) forwards.receive(letter.frame());
     }
 
+    /// A restart ceremony has been heard of, which ends every writer's life.
+    void restarted() {
+        turnTo(null);
+    }
+
     void calledAsWriter() {
         failover.calledAsWriter(loop.nanoTime());
     }
@@ -181,7 +186,7 @@ final class Spare {
     }
 
     private ClientMessage.Relay signed(Letter.Kind kind, Hash to, Line.Frame frame) {
-        return tenure.sign(new Letter(kind, to, identity, lineNumber, ++serial, frame));
+        return tenure.sign(new Letter(kind, to, identity, lineNumber, ++serial, frame, certificates.restartHeight()));
     }
 
     private boolean isNeeded() {

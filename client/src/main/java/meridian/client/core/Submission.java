@@ -162,6 +162,14 @@ final class Submission implements Answers {
         unanswered--;
     }
 
+    /// The spare that forwarded it has a final answer for this position.
+    void skip(int position) {
+        if (isAnswered(position)) return;
+        statuses[position] = Status.PENDING;
+        reasons[position] = "";
+        unanswered--;
+    }
+
     void leaveRestPending(String reason) {
         for (int position = 0; position < size(); position++) answer(position, Status.PENDING, reason);
     }

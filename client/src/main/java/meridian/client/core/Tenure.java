@@ -103,7 +103,7 @@ final class Tenure implements BankChain.Listener {
         this.listener = listener;
         this.fitness = fitness;
         writes = new Writes(environment, this, fitness, listener::forward);
-        chain = new BankChain(environment, queries, this);
+        chain = new BankChain(environment, queries, certificates.restartHeight(), this);
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
     }
@@ -160,6 +160,7 @@ final class Tenure implements BankChain.Listener {
             int slot = outbox.ids().slot(handle);
             return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
         }
+        if (!chain.isTrusted()) return new Lookup(null, asOf);
         try {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
             if (entry != null)
@@ -215,6 +216,14 @@ final class Tenure implements BankChain.Listener {
         if (state == last || state == GatewayState.STOPPED) return;
         enter(last, false);
         writes.callers().leaveAllPending(Reasons.STOPPED);
+    }
+
+    /// A restart ceremony has ended an epoch at this height, and may have voided any result that this life holds.
+    void restarted(long lastHeight) {
+        if (state == GatewayState.STOPPED) return;
+        proven.clear();
+        chain.restarted(lastHeight);
+        if (opening != null) enter(OPENING, state == OPENING && insists);
     }
 
     /// Starts afresh once a halt is lifted.

@@ -195,6 +195,10 @@ final class Writes {
         Denial told = denial == null || fitness.hasLookedFor(submission.calledNanos())
                 ? denial
                 : new Denial(Status.PENDING, denial.reason());
+        if (told != null && !tenure.chain().isTrusted()) {
+            submission.leaveRestPending(told.reason());
+            return true;
+        }
         try {
             Admission.admit(environment.store(), tenure.outbox(), callers, submission, told);
             return true;

@@ -96,6 +96,12 @@ public final class SimGateway extends Host {
         index = null;
     }
 
+    /// Kills it and gives it the disk of a gateway in another run, which must have the same genesis.
+    public void takeDiskOf(SimGateway other) {
+        kill();
+        index = other.index;
+    }
+
     /// The early certificates on its disk, and the newest COMMIT certificate there.
     public List<ResultCertificate> storedCertificates() {
         return index == null ? List.of() : index.early().read();

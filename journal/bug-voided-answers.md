@@ -1,0 +1,21 @@
+# Gateways answered `applied` for transfers that a restart ceremony had voided
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** After a ceremony with `--void-lost-blocks`, a resend or a lookup got the void outcome, up to 600 heights above its own `as_of`,
+and the bank could not pay. Both lasted until the new branch had grown past the void height.
+
+**Cause.** Nothing in a gateway reacted to a restart. It compared its index with the ledger only at heights above the index, and its highest certified height never fell.
+
+**Fix.** On hearing of a restart a gateway lowers its height and its floor, forgets its certificates and proven batches, ends its life as the writer, and drops its line
+to the other gateway. An index that this process has seen reach above the line is cleared at once. Any other is *doubted*, and answers nothing until a certificate from the
+line on vouches for it. An index from disk does not say whether it is from before the restart, so one that reaches above a quorum's poll is cleared too.
+Letters name the restart that their sender knows, so a gateway that has not heard of it cannot answer through its twin.
+
+**Test.** `VoidedAnswersTest`.
+
+**Cost.** A rebuild of the index where it held something void. On a ledger that was ever restarted, a gateway that starts and reaches no node cannot answer from its index.
+
+**Not chosen.** Clearing every index at every restart is simpler, but a ceremony may follow the loss of old blocks, and then no index can be rebuilt.
+
+**Left.** A running gateway that has followed a *handover* of the abandoned branch asks only for later ones, and hears of the restart when it is next started.

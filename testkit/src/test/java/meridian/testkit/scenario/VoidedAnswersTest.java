@@ -1,0 +1,94 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.Operation;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.Payment;
+import meridian.testkit.simulation.SimAccount;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.search.Ceremony;
+import org.junit.jupiter.api.Test;
+
+/// A restart ceremony voids what a gateway has answered. The checker cannot take a block back, so the two branches are
+/// two runs from one genesis, and the gateway of the first meets the restart of the second.
+class VoidedAnswersTest {
+    private final Branch abandoned = new Branch();
+    private final Branch restarted = new Branch();
+
+    @Test
+    void aRunningGatewayForgetsAVoidedTransferAndItsHeightAsSoonAsItHearsOfTheRestart() {
+        Payment voided = abandoned.payLate();
+        restarted.holdCeremony();
+        var epochs = restarted.await(restarted.gateway.core().epochs(ofSeconds(1)));
+        var news = new ClientMessage.Epochs(epochs.handoversFrom(1));
+        abandoned.consortium.nodes().forEach(Host::kill);
+        abandoned.consortium.runFor(ofSeconds(1));
+
+        var core = abandoned.gateway.core();
+        core.receive(new Peer.Node(abandoned.consortium.nodes().getFirst().name()), news);
+        abandoned.consortium.await("the new epoch", () -> core.status().epoch() > 1);
+
+        assertEquals(epochs.current().firstHeight() - 1, core.status().height());
+        Answer resent = abandoned.await(core.submit(voided.operation(), ofSeconds(5)));
+        assertTrue(resent.status().isOpen(), resent::toString);
+    }
+
+    @Test
+    void aGatewayThatStartsWithAVoidedIndexPaysTheTransferAgainLongBeforeTheLedgerReachesItsHeight() {
+        Payment voided = abandoned.payLate();
+        abandoned.consortium.runFor(ofSeconds(1));
+        // A crash loses the last additions, so the voided one must not be among them.
+        for (int i = 0; i < 200; i++) abandoned.consortium.awaitCertificate(abandoned.alice.pay(abandoned.bob, 1));
+        restarted.holdCeremony();
+        restarted.gateway.takeDiskOf(abandoned.gateway);
+        restarted.gateway.start();
+
+        assertNull(restarted
+                .await(restarted.gateway.lookup(voided.operation().id(), 0))
+                .answer());
+        Answer again = restarted.await(restarted.gateway.submit(voided.operation(), null, ofSeconds(3)));
+        assertTrue(again.isApplied(), again::toString);
+        assertFalse(again.replayed());
+        assertTrue(again.height() < voided.answer().height());
+    }
+
+    private static final class Branch {
+        final Consortium consortium = Simulation.withSeed(1).standbys(1).start();
+        final SimAccount alice = consortium.accountHolding(1000);
+        final SimAccount bob = consortium.accountHolding(0);
+        final SimGateway gateway = alice.bank().gateway();
+
+        Payment payLate() {
+            consortium.runFor(ofSeconds(30));
+            alice.bank().waitFor(Await.COMMIT);
+            // Both runs draw the same ids, so this one is not drawn.
+            var transfer = new Operation.Transfer(new UUID(0, 1), alice.id(), bob.id(), 60);
+            return consortium.awaitCertificate(alice.bank().submit(transfer));
+        }
+
+        void holdCeremony() {
+            consortium.runFor(ofSeconds(1));
+            consortium.hosts().forEach(Host::kill);
+            assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
+            Plots.assertServes(consortium);
+        }
+
+        <T> T await(CompletableFuture<T> call) {
+            consortium.await("an answer", call::isDone);
+            return call.join();
+        }
+    }
+}
