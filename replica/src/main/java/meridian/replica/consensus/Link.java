@@ -43,6 +43,9 @@ public final class Link {
     @Nullable
     Heads heads;
 
+    /// Its acts, and its batches that advance no head. It is known together with the heads.
+    long doubtfulBytes;
+
     Link(BlockHeader header) {
         this.header = header;
     }

@@ -18,6 +18,8 @@ public record Path(
         boolean complete,
         List<Link> lacking,
         @Nullable Gap gap) {
+    private static final int MAX_DOUBTFUL_BYTES = 1 << 20;
+
     /// A missing header, and whether a quorum or an opening vouches for it or for a descendant.
     public record Gap(Hash block, long height, boolean vouched) {}
 
@@ -45,9 +47,25 @@ public record Path(
     public Heads heads() {
         Heads heads = root.heads();
         for (Link link : links) {
-            if (link.heads == null) link.heads = heads.after(link.whole(), root.keyInForce());
+            if (link.heads == null) {
+                link.doubtfulBytes = link.header.actBytes();
+                link.heads =
+                        heads.after(link.whole(), root.keyInForce(), batch -> link.doubtfulBytes += batch.sizeBytes());
+            }
             heads = link.heads;
         }
         return heads;
+    }
+
+    /// Only execution can judge padding, and it follows the votes. So above this height a voter backs only empty blocks
+    /// until it has executed more, and a leader proposes no others.
+    public long lastHeightWithRoom() {
+        var _ = heads();
+        long doubtfulBytes = 0;
+        for (Link link : links) {
+            doubtfulBytes += link.doubtfulBytes;
+            if (doubtfulBytes > MAX_DOUBTFUL_BYTES) return link.height();
+        }
+        return Long.MAX_VALUE;
     }
 }

@@ -79,12 +79,14 @@ final class Voter {
         if (guard.hasNullified()) return;
         long parentTimeMillis = path.root().timeMillis();
         long uncertifiedBytes = tree.uncertifiedBytes(path.root().block());
+        long lastWithRoom = path.lastHeightWithRoom();
         Link backed = null;
         for (Link link : path.links()) {
             if (link.height() > tree.certifiedHeight()) uncertifiedBytes += link.sizeBytes();
             Signature propose = link.kept ? null : link.signature;
             if (propose != null
                     && fits(link, uncertifiedBytes)
+                    && (link.height() <= lastWithRoom || link.sizeBytes() == 0)
                     && isTimely(link, parentTimeMillis, around.wallMillis())
                     && inherit(path, link.header)
                     && guard.notarize(

@@ -2,6 +2,7 @@ package meridian.replica.pool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -14,13 +15,16 @@ public record Heads(List<ChainHead> byBank) {
     }
 
     /// What execution will make of the heads, unless an act changes a key first.
-    public Heads after(Block block, Predicate<Batch> keyInForce) {
+    ///
+    /// @param skipped hears of each batch that it will pass over
+    public Heads after(Block block, Predicate<Batch> keyInForce, Consumer<Batch> skipped) {
         if (block.batches().isEmpty()) return this;
         var next = new ArrayList<>(byBank);
         for (Batch batch : block.batches()) {
             boolean mayPay = batch.bank() < next.size() && keyInForce.test(batch);
             ChainHead head = mayPay ? next.get(batch.bank()).after(batch) : null;
             if (head != null) next.set(batch.bank(), head);
+            else skipped.accept(batch);
         }
         return new Heads(next);
     }

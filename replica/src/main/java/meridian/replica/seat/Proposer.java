@@ -117,7 +117,7 @@ final class Proposer {
         gate.sendAhead(node.batches(), heads, node.load().isCongested(nowNanos), nowNanos)
                 .forEach(batch -> seat.broadcast(new RelayedBatch(batch)));
         // A liar can leave a lock with no room above it, and voters then back only empty blocks.
-        boolean hasRoom = tree.hasRoomAbove(path.block());
+        boolean hasRoom = tree.hasRoomAbove(path.block()) && path.height() < path.lastHeightWithRoom();
         List<Batch> batches = hasRoom ? select(heads, inFlight, nowNanos) : List.of();
         List<Bytes> acts = hasRoom ? affordableActs(path) : List.of();
         boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);

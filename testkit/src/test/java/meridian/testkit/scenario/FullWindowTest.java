@@ -1,12 +1,15 @@
 package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
@@ -27,6 +30,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,12 +48,12 @@ class FullWindowTest {
         int liarsBank = consortium.roster().requireNode(liar.name()).bank();
         var victim = consortium.bank(1 - liarsBank);
         var filler = new Filler(
-                junkOf(consortium, liarsBank),
+                batchesOf(consortium, liarsBank),
                 consortium.voters().subList(0, 2 * consortium.committee().faults()),
                 Limits.UNCERTIFIED_BYTES - spareBytes,
                 convicted);
         liar.corrupt(filler);
-        consortium.await("the liar's blocks", () -> filler.isDone);
+        consortium.await("the liar's blocks", () -> filler.top != null);
         consortium.runFor(ofMillis(50));
         Duration began = consortium.now();
 
@@ -65,33 +69,39 @@ class FullWindowTest {
                 waited.compareTo(Plots.PROMISED) <= 0,
                 () -> (payment.isCertified() ? "served only after " : "still not served after ") + waited.toSeconds()
                         + " s\n" + consortium.describe());
+        BlockHeader top = requireNonNull(filler.top);
+        assertEquals(top.hash(), consortium.chain().commitAt(top.height()).block(), "the lock was never made");
     }
 
-    /// A batch of the liar's own bank that is far from next in its chain, so that pools keep it and nobody orders it.
-    private static Batch junkOf(Consortium consortium, int bank) {
+    /// Sound batches of the liar's own bank, of which execution would skip none.
+    private static Supplier<Batch> batchesOf(Consortium consortium, int bank) {
+        var key = consortium.turnRogue(consortium.bank(bank)).key();
         var operations = new OperationsBuilder(bank);
         for (int i = 0; i < 3000; i++) operations.transfer(1, i, 0, 1, 1);
-        var key = consortium.domain().scheme().signer(consortium.secretsOf(bank).paymentSeed());
-        return Batch.after(
-                new ChainHead(1_000_000, Hash.ZERO, Hash.ZERO),
-                consortium.domain(),
-                key,
-                bank,
-                operations.packed(),
-                operations.count());
+        var head = new AtomicReference<>(consortium.chain().headOf(bank));
+        return () -> {
+            ChainHead last = requireNonNull(head.get());
+            var batch = Batch.after(last, consortium.domain(), key, bank, operations.packed(), operations.count());
+            head.set(requireNonNull(last.after(batch)));
+            return batch;
+        };
     }
 
-    /// In place of its next proposal it sends a chain of repeated batches to 2f members, and its NOTARIZE for the last
-    /// block. They lock on that block, and are one FINALIZE short.
+    /// In place of its next proposal it sends a chain of blocks to 2f members, and its NOTARIZE for the last. They lock
+    /// on
+    /// that block, and are one FINALIZE short.
     private static final class Filler implements Adversary {
-        private final Batch junk;
+        private final Supplier<Batch> batches;
         private final List<SimNode> shown;
         private final int bytes;
         private final boolean convictsItself;
-        boolean isDone;
+        private boolean hasBegun;
 
-        Filler(Batch junk, List<SimNode> shown, int bytes, boolean convictsItself) {
-            this.junk = junk;
+        @Nullable
+        BlockHeader top;
+
+        Filler(Supplier<Batch> batches, List<SimNode> shown, int bytes, boolean convictsItself) {
+            this.batches = batches;
             this.shown = shown;
             this.bytes = bytes;
             this.convictsItself = convictsItself;
@@ -99,30 +109,50 @@ class FullWindowTest {
 
         @Override
         public void outgoing(Peer to, Message message, Hands hands) {
-            if (isDone) return;
-            if (!(message instanceof Proposal first)) {
+            if (message instanceof Proposal first && !hasBegun) {
+                hasBegun = true;
+                show(first, hands);
+                fill(first, first.header(), bytes, batches.get(), hands);
+            } else if (!hasBegun) {
                 hands.send(to, message);
+            }
+        }
+
+        private void fill(Proposal first, BlockHeader below, int left, Batch next, Hands hands) {
+            if (left == 0) {
+                finish(first, below, hands);
                 return;
             }
-            isDone = true;
-            var messages = new ArrayList<Message>(List.of(new RelayedBatch(junk), first));
-            BlockHeader top = first.header();
-            for (int left = bytes; left > 0; ) {
-                int copies = Math.min(left, Limits.BLOCK_BYTES) / junk.sizeBytes();
-                int actBytes = copies > 0 ? 0 : Math.min(left, Limits.ACT_BYTES);
-                top = ChainEnd.at(top)
-                        .child(
-                                top.timeMillis(),
-                                Collections.nCopies(copies, junk.hash()),
-                                actBytes == 0 ? List.of() : List.of(new Bytes(new byte[actBytes])));
-                messages.add(hands.propose(first.signed(), top));
-                left -= copies * junk.sizeBytes() + actBytes;
+            var taken = new ArrayList<Batch>();
+            Batch batch = next;
+            for (int room = Math.min(left, Limits.BLOCK_BYTES); room >= batch.sizeBytes(); batch = batches.get()) {
+                taken.add(batch);
+                room -= batch.sizeBytes();
             }
-            messages.add(new Voted(hands.sign(first.signed(), top.vote(Vote.Kind.NOTARIZE))));
-            for (SimNode member : shown) messages.forEach(each -> hands.send(member.peer(), each));
+            int actBytes = taken.isEmpty() ? Math.min(left, Limits.ACT_BYTES) : 0;
+            BlockHeader header = ChainEnd.at(below)
+                    .child(
+                            below.timeMillis(),
+                            taken.stream().map(Batch::hash).toList(),
+                            actBytes == 0 ? List.of() : List.of(new Bytes(new byte[actBytes])));
+            show(hands.propose(first.signed(), header), hands);
+            // No pool has room for them all, so each must find its block waiting.
+            hands.after(ofMillis(4), () -> taken.forEach(each -> show(new RelayedBatch(each), hands)));
+            int rest = left - actBytes - taken.size() * next.sizeBytes();
+            Batch following = batch;
+            hands.after(ofMillis(1), () -> fill(first, header, rest, following, hands));
+        }
+
+        private void finish(Proposal first, BlockHeader last, Hands hands) {
+            top = last;
+            show(new Voted(hands.sign(first.signed(), last.vote(Vote.Kind.NOTARIZE))), hands);
             if (!convictsItself) return;
-            var rival = new Vote(Vote.Kind.NOTARIZE, top.epoch(), top.view(), top.height(), Hash.ZERO);
+            var rival = new Vote(Vote.Kind.NOTARIZE, last.epoch(), last.view(), last.height(), Hash.ZERO);
             hands.after(ofMillis(100), () -> Plots.tellMembers(new Voted(hands.sign(first.signed(), rival)), hands));
+        }
+
+        private void show(Message message, Hands hands) {
+            shown.forEach(member -> hands.send(member.peer(), message));
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
@@ -29,6 +30,7 @@ import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,7 +51,7 @@ class RepeatedPaddingTest {
         for (SimNode liar : liars) {
             Batch junk = junkOf(
                     consortium, consortium.roster().requireNode(liar.name()).bank());
-            liar.corrupt(new Padder(junk, honest.subList(0, 2 * liars.size()), tops));
+            liar.corrupt(new Padder(junk, honest.subList(0, 2 * liars.size()), BURST_BYTES, tops));
         }
 
         consortium.runFor(ofSeconds(30));
@@ -62,6 +64,26 @@ class RepeatedPaddingTest {
                 bursts <= liars.size(),
                 () -> bursts + " bursts of " + (BURST_BYTES >> 20) + " MiB are certified, and views ended by "
                         + Plots.viewChanges(honest.getFirst()));
+    }
+
+    /// Members vote within a millisecond, long before execution could judge the first of these blocks.
+    @Test
+    void membersBackLittlePaddingBeforeTheyHaveExecutedAny() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        SimNode liar = consortium.leader();
+        Batch junk =
+                junkOf(consortium, consortium.roster().requireNode(liar.name()).bank());
+        var tops = new ArrayList<BlockHeader>();
+        liar.corrupt(new Padder(junk, consortium.voters(), 3 * BURST_BYTES, tops));
+
+        consortium.await("its blocks", () -> !tops.isEmpty());
+        consortium.runFor(ofSeconds(2));
+
+        long bytes = LongStream.rangeClosed(1, consortium.height())
+                .map(height -> consortium.chain().blockAt(height).sizeBytes())
+                .sum();
+        assertTrue(bytes <= 3 * Limits.BLOCK_BYTES, () -> (bytes >> 20) + " MiB are certified");
+        consortium.awaitService();
     }
 
     private static Batch junkOf(Consortium consortium, int bank) {
@@ -82,10 +104,12 @@ class RepeatedPaddingTest {
         private final Batch junk;
         private final List<SimNode> shown;
         private final List<BlockHeader> tops;
+        private final int burstBytes;
         private long paddedView;
         private boolean resigns;
 
-        Padder(Batch junk, List<SimNode> shown, List<BlockHeader> tops) {
+        Padder(Batch junk, List<SimNode> shown, int burstBytes, List<BlockHeader> tops) {
+            this.burstBytes = burstBytes;
             this.junk = junk;
             this.shown = shown;
             this.tops = tops;
@@ -110,7 +134,7 @@ class RepeatedPaddingTest {
             var messages = new ArrayList<Message>(List.of(new RelayedBatch(junk)));
             BlockHeader top = first.header();
             int copies = Limits.BLOCK_BYTES / junk.sizeBytes();
-            for (int bytes = 0; bytes < BURST_BYTES; bytes += Limits.BLOCK_BYTES) {
+            for (int bytes = 0; bytes < burstBytes; bytes += Limits.BLOCK_BYTES) {
                 top = ChainEnd.at(top).child(top.timeMillis(), Collections.nCopies(copies, junk.hash()), List.of());
                 messages.add(hands.propose(first.signed(), top));
             }
