@@ -73,8 +73,9 @@ public final class NodeProcess implements AutoCloseable {
 
         var threads = resources.add(new NetworkThreads());
         var listen = Addresses.resolve(listenAddress());
+        var pinning = new Pinning(settings.data(), genesis, known, System.currentTimeMillis());
         var network = resources.add(
-                TlsNetwork.forNode(threads, genesis.hash(), settings.name(), identity, known.roster(), listen));
+                TlsNetwork.forNode(threads, genesis.hash(), settings.name(), identity, pinning.roster(), listen));
 
         var platform = resources.add(new ThreadPlatform(network, disk, settings.openObjectStore(), onStop));
         // These two do little but read and write small frames, and a hand-off would cost as much again.
@@ -83,7 +84,8 @@ public final class NodeProcess implements AutoCloseable {
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
-        replica.follower().listen(new Pinning(network, known.height()));
+        pinning.tell(network::update);
+        replica.follower().listen(pinning);
         replica.follower().listen(label);
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));

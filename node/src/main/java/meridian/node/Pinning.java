@@ -1,20 +1,141 @@
 package meridian.node;
 
+import static meridian.protocol.wire.MalformedException.require;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.proof.RosterFile;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
-import meridian.transport.network.TlsNetwork;
+import meridian.transport.process.DurableFiles;
 
-/// Keeps the network's keys and addresses in step with the ledger, once the node has reached the height of the roster
-/// that the network started with.
-record Pinning(TlsNetwork network, long fromHeight) implements FollowerListener {
+/// Decides whose keys a node accepts. That is the ledger's roster, and the newest that the node has executed is kept
+/// on its disk, so that no restart lets a revoked key back in.
+///
+/// `roster.json` only helps a node that is behind it to find the others. It may be false, so it gives way as soon as
+/// the node has executed as far as it claims, or a block that was made since it started. It never brings back a key
+/// that the node has seen revoked.
+final class Pinning implements FollowerListener {
+
+    private static final String FILE = "pinned";
+
+    private static final System.Logger LOG = System.getLogger(Pinning.class.getName());
+
+    private final Path file;
+    private final RosterFile given;
+    private final long startMillis;
+    private final Set<PublicKey> revoked = new LinkedHashSet<>();
+    private Consumer<Roster> network = _ -> {};
+    private Roster own;
+    private long ownHeight;
+    private boolean needsGiven;
+
+    Pinning(Path data, Genesis genesis, RosterFile given, long startMillis) {
+        this.file = data.resolve(FILE);
+        this.given = given;
+        this.startMillis = startMillis;
+        own = genesis.roster();
+        if (Files.exists(file)) load(genesis.hash());
+        needsGiven = given.height() > ownHeight;
+    }
+
+    /// Call it before the node starts.
+    synchronized void tell(Consumer<Roster> listener) {
+        network = listener;
+    }
+
+    synchronized Roster roster() {
+        if (!needsGiven) return own;
+        Roster roster = given.roster();
+        for (Node node : given.roster().nodes()) {
+            // Not removed, since a member cannot be. Nobody holds this key.
+            if (revoked.contains(node.identityKey()))
+                roster = roster.with(node.withIdentityKey(PublicKey.fromHex(
+                        Sha256.of("revoked/1", node.identityKey()).toString())));
+        }
+        return roster;
+    }
+
     @Override
     public void restored(Restored state) {
-        if (state.commit().height() >= fromHeight) network.update(state.roster());
+        reached(state.commit(), state.roster());
     }
 
     @Override
     public void executed(ExecutedBlock block) {
-        if (block.height() >= fromHeight) network.update(block.roster());
+        reached(block.commit(), block.roster());
+    }
+
+    synchronized void reached(Commit commit, Roster roster) {
+
+        // A replay passes through older rosters. A restart ceremony may go on from below the kept one.
+        if (commit.height() < ownHeight
+                && roster.committee().epoch() <= own.committee().epoch()) return;
+        boolean endsGiven = needsGiven && (commit.height() >= given.height() || commit.timeMillis() > startMillis);
+        boolean isNew = !roster.equals(own);
+        if (isNew) keep(commit.height(), roster);
+        if (endsGiven) needsGiven = false;
+        if (isNew || endsGiven) network.accept(roster());
+    }
+
+    private void keep(long height, Roster roster) {
+        own.nodes().forEach(node -> revoked.add(node.identityKey()));
+        roster.nodes().forEach(node -> revoked.remove(node.identityKey()));
+        own = roster;
+        ownHeight = height;
+        try {
+            DurableFiles.replace(
+                    file,
+                    new Writer()
+                            .put(checksum(given.ledger()))
+                            .u64(height)
+                            .put(roster)
+                            .list(List.copyOf(revoked))
+                            .toBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void load(Hash ledger) {
+        Roster founding = own;
+        try {
+            Reader.decode(Files.readAllBytes(file), in -> {
+                Hash stored = Hash.read(in);
+                ownHeight = in.u64();
+                own = Roster.read(in);
+                revoked.addAll(in.list(Integer.MAX_VALUE, PublicKey::read));
+                require(stored.equals(checksum(ledger)), "wrong checksum");
+                return stored;
+            });
+        } catch (IOException | MalformedException e) {
+            LOG.log(Level.WARNING, file + " is unreadable, and is made again from the ledger: " + e);
+            own = founding;
+            ownHeight = 0;
+            revoked.clear();
+        }
+    }
+
+    private Hash checksum(Hash ledger) {
+        return Sha256.of(
+                "pinned/1", out -> out.put(ledger).u64(ownHeight).put(own).list(List.copyOf(revoked)));
     }
 }

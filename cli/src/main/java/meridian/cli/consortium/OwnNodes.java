@@ -23,7 +23,6 @@ import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.replica.membership.MembershipState;
-import meridian.server.process.SettingsFile;
 
 /// The ledger's membership as the nodes in this folder have executed it. A bank believes its own nodes.
 public final class OwnNodes implements AutoCloseable {
@@ -54,17 +53,19 @@ public final class OwnNodes implements AutoCloseable {
         }
     }
 
-    /// The roster as it is now, or as the folder's files have it where no node answers.
+    /// The roster as it is now, or the founding one where no node answers.
     public static Roster bestKnownRoster(Cluster cluster) throws IOException {
         try (var nodes = new OwnNodes(cluster)) {
             Optional<Reading> reading = nodes.tryNewest();
             if (reading.isPresent()) return reading.get().state().roster();
         }
-        return SettingsFile.readRosterBeside(cluster.genesisFile(), cluster.genesis())
-                .roster();
+        return cluster.genesis().roster();
     }
 
+    /// A gateway's if there is one, since that has the handovers too.
     static RosterFile rosterOf(Cluster cluster) throws IOException {
+        Optional<RosterFile> confirmed = KnownRoster.confirmedByAGateway(cluster);
+        if (confirmed.isPresent()) return confirmed.get();
         try (var nodes = new OwnNodes(cluster)) {
             Reading reading = nodes.newest();
             return new RosterFile(

@@ -16,6 +16,7 @@ final class Review {
     static void check(Change change, Cluster cluster) throws IOException {
         if (change instanceof Change.OfDescription described)
             requireOwnBic(described.bank(), OwnNodes.bestKnownRoster(cluster));
+        if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
     }
 
     /// A BIC that two banks claim names neither, so no pacs.008 could use it.

@@ -6,15 +6,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps the roster proven and current. It reads the bank's head to do so, which also shows a takeover or a new epoch
+/// Keeps the roster proven and current: until a node has proven one in this life, it is the founding one.
+/// It reads the bank's head to do so, which also shows a takeover or a new epoch
 /// that no push did.
 final class Rosters {
     private static final System.Logger LOG = System.getLogger(Rosters.class.getName());
@@ -37,7 +41,10 @@ final class Rosters {
     private long provenHeight;
     private boolean polling;
     private boolean looking;
+    private final Roster founding;
+    private Roster contacts;
     private volatile Roster current;
+    private volatile boolean isProven;
 
     Rosters(
             Environment environment,
@@ -57,12 +64,67 @@ final class Rosters {
         this.reads = reads;
         this.tenure = tenure;
         this.changed = changed;
-        current = environment.roster();
+        founding = environment.genesis().roster();
+        current = founding;
+        contacts = environment.roster();
     }
 
     /// For any thread.
     Roster current() {
         return current;
+    }
+
+    /// For any thread.
+    boolean isProven() {
+        return isProven;
+    }
+
+    /// Whom to ask. It may come from a file that anyone wrote, so nothing else may rest on it.
+    Roster contacts() {
+        return contacts;
+    }
+
+    /// A restart ceremony may have voided the roster's height, and with it a bank's admission.
+    void committeeChanged() {
+        if (!isProven
+                || !certificates.epochs().wasRestartedSince(current.committee().epoch())) return;
+        isProven = false;
+        current = founding;
+        membership = null;
+        provenHeight = 0;
+    }
+
+    /// A roster that is no older than this call.
+    CompletableFuture<Roster> confirm(long deadlineNanos) {
+        return floor.confirm(deadlineNanos)
+                .thenCompose(height -> look(height, deadlineNanos))
+                .thenCompose(this::refreshIfChanged);
+    }
+
+    /// Returns the page once the roster names every bank in it.
+    CompletableFuture<Feed> named(Feed page, long deadlineNanos) {
+        int highest = 0;
+        for (FeedEntry entry : page.entries()) {
+            if (entry.event() != FeedEntry.Event.DAY_CLOSED)
+                highest = Math.max(
+                        highest,
+                        Math.max(entry.account().bank(), entry.counterparty().bank()));
+        }
+        return once(current.hasBank(highest), page.throughHeight(), deadlineNanos)
+                .thenApply(_ -> page);
+    }
+
+    /// Returns the receipt once the roster has the names that its file needs.
+    CompletableFuture<Receipt> named(Receipt receipt, long deadlineNanos) {
+        int banks = receipt.proof().batch().summary().bankNames().leaves();
+        return once(current.hasBank(banks - 1), receipt.anchor().commit().height(), deadlineNanos)
+                .thenApply(_ -> receipt);
+    }
+
+    private CompletableFuture<Roster> once(boolean isKnown, long height, long deadlineNanos) {
+        return isKnown || provenHeight >= height
+                ? CompletableFuture.completedFuture(current)
+                : refresh(height, deadlineNanos);
     }
 
     void poll() {
@@ -83,14 +145,10 @@ final class Rosters {
         List<Submission> barred = looking ? List.of() : tenure.writes().barred();
         if (barred.isEmpty()) return;
         looking = true;
-        long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
-        var _ = floor.confirm(deadlineNanos)
-                .thenCompose(height -> look(height, deadlineNanos))
-                .thenCompose(this::refreshIfChanged)
-                .whenComplete((roster, _) -> {
-                    looking = false;
-                    if (roster != null) tenure.writes().stillBarred(barred);
-                });
+        var _ = confirm(loop.nanoTime() + TIMEOUT_NANOS).whenComplete((roster, _) -> {
+            looking = false;
+            if (roster != null) tenure.writes().stillBarred(barred);
+        });
     }
 
     /// The roster, proven at ever later heights until it is as expected, for a moment at most.
@@ -142,8 +200,10 @@ final class Rosters {
         String bar = fitness.barTo(tenure.paymentKey());
         if (bar != null && !bar.equals(before))
             LOG.log(Level.WARNING, proven.bank(bank).name() + " cannot pay: " + bar);
-        if (!proven.equals(current)) {
+        if (!isProven || !proven.equals(current)) {
             current = proven;
+            contacts = proven;
+            isProven = true;
             changed.accept(proven);
         }
         if (before != null && bar == null) loop.post(tenure.writes()::readmitWaiting);

@@ -26,6 +26,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
+import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
 import meridian.transport.loop.SocketLoop;
 import meridian.transport.network.TlsNetwork;
@@ -34,6 +35,9 @@ import meridian.transport.network.TlsNetwork;
 /// that embeds it.
 public final class HostedGateway implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(HostedGateway.class.getName());
+
+    /// How long one list of addresses has to bring a quorum, before the other is tried.
+    private static final Duration TURN = Duration.ofSeconds(3);
 
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -45,6 +49,9 @@ public final class HostedGateway implements AutoCloseable {
     private final Gateway gateway;
     private final HoldBook holds;
     private final DayBook days;
+    private final Roster given;
+    /// The last roster that it has proven in any life, or else the given one.
+    private volatile Roster known;
     private volatile TlsNetwork network;
     private PublicKey gatewayKey;
     private boolean closed;
@@ -59,7 +66,10 @@ public final class HostedGateway implements AutoCloseable {
         store = backups.openStore(resources);
         Groups.Place place = groups.join("gateway-" + bank, this::crashed);
         loop = place.loop();
-        Roster roster = newer(store.roster(genesis), config.roster(), genesis.roster());
+        given = config.roster();
+        Roster kept = store.roster(genesis);
+        known = kept.equals(genesis.roster()) ? given : kept;
+        Roster roster = known;
         connect = (key, current) -> TlsNetwork.forGateway(place.lanes(), genesis.hash(), bank, key, current);
         gatewayKey = config.gatewayKey().key();
         network = connect.apply(config.gatewayKey(), roster);
@@ -82,6 +92,7 @@ public final class HostedGateway implements AutoCloseable {
         network.start(gateway);
         backups.start(store);
         days.resume();
+        if (!known.equals(given)) loop.post(() -> dialInTurn(false));
     }
 
     public Gateway gateway() {
@@ -103,7 +114,7 @@ public final class HostedGateway implements AutoCloseable {
         return network;
     }
 
-    /// Completes when it has first become the bank's writer, or has found another that is.
+    /// Completes when it has first become the bank's writer, or has found another that is, and has proven a roster.
     public CompletableFuture<Void> opened() {
         return opened.copy();
     }
@@ -134,9 +145,9 @@ public final class HostedGateway implements AutoCloseable {
         if (closed || key.key().equals(gatewayKey)) return;
         network.close();
         gatewayKey = key.key();
-        network = connect.apply(key, gateway.roster());
+        network = connect.apply(key, known);
         network.start(gateway);
-        loop.post(() -> network.update(gateway.roster()));
+        loop.post(() -> network.update(known));
     }
 
     /// Whoever still waits is answered `pending`. Do not call it from code chained to the gateway's futures.
@@ -153,12 +164,13 @@ public final class HostedGateway implements AutoCloseable {
         store.close();
     }
 
-    /// Rosters carry no height, but epochs and banks only grow.
-    private static Roster newer(Roster kept, Roster given, Roster founding) {
-        boolean keptIsOlder = kept.equals(founding)
-                || kept.committee().epoch() < given.committee().epoch()
-                || kept.banks().size() < given.banks().size();
-        return keptIsOlder ? given : kept;
+    /// Nothing says which of the two is newer, and the given one may be false, so each is tried until one works.
+    private void dialInTurn(boolean isTurnOfGiven) {
+        network.update(isTurnOfGiven ? given : known);
+        var _ = gateway.confirmRoster(TURN).whenComplete((confirmed, _) -> {
+            if (confirmed != null) network.update(confirmed);
+            else loop.after(Duration.ofMillis(50), () -> dialInTurn(!isTurnOfGiven));
+        });
     }
 
     private void crashed(Throwable cause) {
@@ -167,10 +179,7 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     private void report(Throwable cause) {
-        LOG.log(
-                Level.ERROR,
-                "the gateway of " + gateway.roster().nameOfBank(gateway.bank()) + " has stopped: " + cause,
-                cause);
+        LOG.log(Level.ERROR, "the gateway of " + known.nameOfBank(gateway.bank()) + " has stopped: " + cause, cause);
         opened.completeExceptionally(cause);
         failure.complete(cause);
     }
@@ -188,14 +197,28 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     private final class Events implements GatewayListener {
+        private boolean hasRole;
+
         @Override
         public void stateChanged(GatewayState state) {
-            if (state == GatewayState.WRITING || state == GatewayState.SPARE) opened.complete(null);
+            hasRole |= state == GatewayState.WRITING || state == GatewayState.SPARE;
+            if (hasRole && gateway.hasProvenRoster()) opened.complete(null);
         }
 
         @Override
         public void rosterChanged(Roster roster) {
+            int bank = gateway.bank();
+            // The index of a bank that joined later was read from the given roster.
+            if (given.hasBank(bank)
+                    && roster.hasBank(bank)
+                    && !given.nameOfBank(bank).equals(roster.nameOfBank(bank))) {
+                crashed(new IllegalStateException("the roster that it was given calls " + roster.nameOfBank(bank) + " "
+                        + given.nameOfBank(bank) + "; take " + RosterFile.NAME + " from another bank"));
+                return;
+            }
+            known = roster;
             network.update(roster);
+            if (hasRole) opened.complete(null);
             store.keepRoster(roster);
         }
 

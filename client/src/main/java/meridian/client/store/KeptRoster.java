@@ -45,8 +45,9 @@ record KeptRoster(Path file) {
         }
     }
 
+    /// Leaves one that is there, which a gateway has proven for itself.
     void copyTo(KeptRoster other) throws IOException {
-        if (Files.exists(file)) DurableFiles.replace(other.file, Files.readAllBytes(file));
+        if (Files.exists(file) && !Files.exists(other.file)) DurableFiles.replace(other.file, Files.readAllBytes(file));
     }
 
     private static Hash checksum(Hash ledger, Roster roster) {

@@ -1,5 +1,6 @@
 package meridian.gateway.api;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ public final class Api {
 
     /// A receipt or a proof takes many times the memory of the request for it.
     private static final int WEIGHT_OF_PROOFS = 16;
+
+    private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Routes routes;
     private volatile @Nullable Map<Token, Caller> callers;
@@ -134,6 +137,29 @@ public final class Api {
     }
 
     private static CompletionStage<Response> run(Endpoint endpoint, Call call) {
+        try {
+            return attempt(endpoint, call);
+        } catch (Call.NeedsCurrentRoster _) {
+            return call.gateway()
+                    .confirmRoster(ROSTER_TIMEOUT)
+                    .handle((roster, _) -> roster != null)
+                    .thenComposeAsync(
+                            isCurrent -> again(endpoint, isCurrent ? call.withCurrentRoster() : call),
+                            call.request().thread());
+        }
+    }
+
+    /// Even without a quorum, a node may have proven a roster meanwhile that has all the banks which the call names.
+    private static CompletionStage<Response> again(Endpoint endpoint, Call call) {
+        try {
+            return attempt(endpoint, call);
+        } catch (Call.NeedsCurrentRoster _) {
+            return CompletableFuture.completedFuture(explain(new UnavailableException(
+                    "no quorum has confirmed which banks there are, so nothing was sent; send it again")));
+        }
+    }
+
+    private static CompletionStage<Response> attempt(Endpoint endpoint, Call call) {
         try {
             return endpoint.serve(call).exceptionally(Api::explain);
         } catch (Invalid | UnavailableException refusal) {

@@ -20,7 +20,16 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One request, and who made it.
-record Call(Caller caller, Request request, Proofs proofs) {
+///
+/// @param hasCurrentRoster whether the gateway's roster is known to be no older than the request
+record Call(Caller caller, Request request, Proofs proofs, boolean hasCurrentRoster) {
+    /// Ends an attempt at a call that has changed nothing yet. It is made again once the roster is confirmed.
+    static final class NeedsCurrentRoster extends RuntimeException {
+        private NeedsCurrentRoster() {
+            super(null, null, false, false);
+        }
+    }
+
     static final Set<String> READ_PARAMETERS = Set.of("min_height", "timeout_ms");
     static final Set<String> PROOF_PARAMETERS = Set.of("min_height", "timeout_ms", Proofs.KNOWN_EPOCH);
     static final Set<String> WRITE_PARAMETERS = Set.of("await", "receipts", "timeout_ms", Proofs.KNOWN_EPOCH);
@@ -32,7 +41,16 @@ record Call(Caller caller, Request request, Proofs proofs) {
     static final long MAX_MILLIS = 600_000;
 
     Call(Caller caller, Request request) {
-        this(caller, request, Proofs.of(request));
+        this(caller, request, Proofs.of(request), false);
+    }
+
+    Call withCurrentRoster() {
+        return new Call(caller, request, proofs, true);
+    }
+
+    /// Comes before any answer that calls a bank unknown, since it may have joined a moment ago.
+    void requireCurrentRoster() {
+        if (!hasCurrentRoster) throw new NeedsCurrentRoster();
     }
 
     Tenant tenant() {
@@ -45,7 +63,7 @@ record Call(Caller caller, Request request, Proofs proofs) {
 
     Vocabulary vocabulary() {
         return new Vocabulary(
-                gateway().roster(), gateway().bank(), gateway().genesis().decimals());
+                gateway().roster(), gateway().bank(), gateway().genesis().decimals(), this::requireCurrentRoster);
     }
 
     Spelling spelling() {

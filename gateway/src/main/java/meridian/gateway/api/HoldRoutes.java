@@ -53,6 +53,7 @@ final class HoldRoutes {
         String name = call.request().query("payer_bank");
         if (name == null) return call.gateway().bank();
         Bank bank = call.gateway().roster().bankNamed(name);
+        if (bank == null) call.requireCurrentRoster();
         if (bank == null) throw new HttpError(400, "bad_parameter", "payer_bank must name a bank of the ledger");
         return bank.index();
     }

@@ -1,11 +1,13 @@
 package meridian.gateway.api;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.proof.EpochsFile;
+import meridian.protocol.proof.RosterFile;
 import meridian.server.http.Response;
 
 /// Accounts, funding, holds and the business day: every kind of operation, and the ledger's certified totals.
@@ -18,6 +20,24 @@ final class LedgerRoutes {
         }
         api.add("GET", "/v1/ledger", Call.READ_PARAMETERS, LedgerRoutes::facts);
         api.addCostly("/v1/epochs", Call.PROOF_PARAMETERS, LedgerRoutes::epochs);
+        api.add("GET", "/v1/roster", List.of(Scope.READ, Scope.PAY), Set.of("timeout_ms"), LedgerRoutes::roster);
+    }
+
+    private static CompletionStage<Response> roster(Call call) {
+        var gateway = call.gateway();
+        var timeout = call.readTimeout();
+        return gateway.confirmRoster(timeout)
+                .thenCompose(roster -> call.answer(
+                        gateway.epochs(timeout),
+                        epochs -> Response.of(
+                                200,
+                                "application/json",
+                                new RosterFile(
+                                                gateway.genesis().hash(),
+                                                gateway.status().height(),
+                                                roster,
+                                                epochs.handoversTo(epochs.epoch()))
+                                        .toJson())));
     }
 
     private static CompletionStage<Response> epochs(Call call) {

@@ -8,8 +8,15 @@ import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 
 /// Reads ids, accounts and amounts as one bank's callers write them. Every refusal is an [Invalid].
-public record Vocabulary(Roster roster, int bank, int decimals) {
+///
+/// @param beforeUnknown runs before a bank is called unknown, and throws if the roster may be too old to tell
+public record Vocabulary(Roster roster, int bank, int decimals, Runnable beforeUnknown) {
     private static final int UUID_LENGTH = 36;
+
+    /// For a roster that is known to be current.
+    public Vocabulary(Roster roster, int bank, int decimals) {
+        this(roster, bank, decimals, () -> {});
+    }
 
     public static UUID id(String text) {
         if (isId(text)) return UUID.fromString(text);
@@ -51,6 +58,7 @@ public record Vocabulary(Roster roster, int bank, int decimals) {
 
     private int indexOf(String name) {
         Bank named = roster.bankNamed(name);
+        if (named == null) beforeUnknown.run();
         return named == null ? -1 : named.index();
     }
 }

@@ -6,13 +6,15 @@ import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 
 /// A roster as some node saw it at a height. It only tells a newcomer, or a process that was away for long, whom to
-/// call and which keys to expect there; whatever they then say is checked from the genesis like anything else.
+/// call and which keys to expect there; whatever they then say is checked from the genesis like anything else. Nothing
+/// proves it, so no account may be named by it.
 ///
 /// @param handovers from the genesis on, not yet checked. After a restart ceremony they keep a gateway from
 ///     believing the committee that was replaced
@@ -34,10 +36,16 @@ public record RosterFile(Hash ledger, long height, Roster roster, List<Handover>
         Json.requireFormat(json, FORMAT);
         Json.allowOnly(json, "format", "ledger", "height", "roster", "handovers");
         require(Json.parsed(json, "ledger", Hash::fromHex).equals(genesis.hash()), "the roster is of another ledger");
+        Roster roster = Reader.decode(Json.hex(json, "roster"), Roster::read);
+        for (Bank founder : genesis.roster().banks()) {
+            require(
+                    founder.name().equals(roster.nameOfBank(founder.index())),
+                    "its banks are not those of the genesis");
+        }
         return new RosterFile(
                 genesis.hash(),
                 Json.integer(json, "height"),
-                Reader.decode(Json.hex(json, "roster"), Roster::read),
+                roster,
                 Reader.decode(Json.hex(json, "handovers"), in -> in.list(EpochChain.MAX_HANDOVERS, Handover::read)));
     }
 

@@ -1,0 +1,89 @@
+package meridian.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.genesis.BankSecrets;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.OpeningState;
+import meridian.protocol.proof.RosterFile;
+import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Parameters;
+import meridian.protocol.roster.Role;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Commit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PinningTest {
+    private static final long NOW = 1_000_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Genesis genesis = Genesis.found(
+            "EUR",
+            2,
+            new OpeningState(0, 0, Hash.ZERO),
+            Parameters.defaults(),
+            List.of(BankSecrets.create(
+                            "Fir",
+                            null,
+                            List.of(new BankSecrets.NodePlan("core", Role.CORE, new Address("localhost", 1))),
+                            _ -> newKey(),
+                            Ed25519.SCHEME,
+                            random)
+                    .description()),
+            Ed25519.SCHEME);
+    private final Roster founding = genesis.roster();
+    private final Roster rotated = founding.with(founding.requireNode("core").withIdentityKey(newKey()));
+    private final Path data;
+
+    PinningTest(@TempDir Path data) {
+        this.data = data;
+    }
+
+    @Test
+    void aRevokedKeyStaysOutWhileTheNodeStartsAndReplays() {
+        started(0).reached(commit(10, 0), rotated);
+
+        Pinning again = started(0);
+        assertEquals(rotated, again.roster());
+        again.reached(commit(5, 0), founding);
+        assertEquals(rotated, again.roster());
+    }
+
+    @Test
+    void noFileBringsARevokedKeyBack() {
+        started(0).reached(commit(10, 0), rotated);
+        assertNotEquals(
+                founding.requireNode("core").identityKey(),
+                started(99).roster().requireNode("core").identityKey());
+    }
+
+    @Test
+    void aFileWithAFalseHeightGivesWayToTheRunningLedger() {
+        Pinning pinning = started(Long.MAX_VALUE);
+        var told = new ArrayList<Roster>();
+        pinning.tell(told::add);
+        pinning.reached(commit(10, NOW + 1), rotated);
+        assertEquals(List.of(rotated), told);
+    }
+
+    private Pinning started(long heightOfFile) {
+        return new Pinning(data, genesis, new RosterFile(genesis.hash(), heightOfFile, founding, List.of()), NOW);
+    }
+
+    private static Commit commit(long height, long timeMillis) {
+        return new Commit(1, height, timeMillis, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
+    }
+
+    private PublicKey newKey() {
+        return Ed25519.SCHEME.signer(BankSecrets.newSeed(random)).key();
+    }
+}
