@@ -19,7 +19,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
-import meridian.cli.consortium.OwnNodes;
+import meridian.cli.consortium.KnownRoster;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.gateway.iso.Document.Unhandled;
@@ -79,11 +79,13 @@ public final class SubmitCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        Roster roster = OwnNodes.bestKnownRoster(cluster);
+        KnownRoster known = KnownRoster.of(cluster);
+        Roster roster = known.roster();
         Spellings spellings = Spellings.of(cluster.genesis(), roster);
         PaymentFile transfers = read(cluster, roster, spellings);
         TransferXml xml = transfers instanceof TransferXml messages ? messages : null;
         requireControlTotals(transfers, spellings);
+        if (!known.isCurrent() && !dryRun) requireAllNamed(transfers);
         if (reportFile != null) {
             if (xml == null || dryRun) throw new CommandFailure("--report needs a pacs.008 file, and no --dry-run");
             OutputFiles.requireWritable(reportFile);
@@ -117,6 +119,17 @@ public final class SubmitCommand implements Subcommand {
             if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
             Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster);
             return TransferXml.of(TransferXml.parse(file, in), translator, spellings);
+        }
+    }
+
+    /// A bank that an old roster lacks may have joined since, and an earlier run may have paid it.
+    private void requireAllNamed(PaymentFile transfers) {
+        for (int row = 0; row < transfers.size(); row++) {
+            String why = transfers.whyInvalid(row);
+            if (why == null || !why.startsWith("unknown_")) continue;
+            throw new CommandFailure(
+                    "transfer " + (row + 1) + " of " + file
+                            + " may name a bank that has joined, and no gateway here sees a quorum to confirm which banks there are; nothing was sent, so submit the file again");
         }
     }
 

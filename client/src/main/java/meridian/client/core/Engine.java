@@ -147,7 +147,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private void read(Peer.Node carrier, ClientMessage.Relay relay) {
         Roster roster = rosters.current();
-        if (!tenure.isLive() || !roster.hasBank(environment.bank())) return;
+        if (!tenure.isLive() || !rosters.isProven() || !roster.hasBank(environment.bank())) return;
         Letter letter = Letter.open(relay, certificates.epochs().domain(), roster.bank(environment.bank()));
         if (letter == null || letter.restartHeight() != certificates.restartHeight()) return;
         if (letter.kind().isFromWriter()) {
@@ -212,7 +212,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     @Override
     public void committeeChanged(Committee previous, Committee next) {
-        nodes.update(rosters.current(), next);
+        rosters.committeeChanged();
+        nodes.update(rosters.contacts(), next);
         forks.follow(certificates.epochs());
         floor.committeeChanged();
         early.committeeChanged();

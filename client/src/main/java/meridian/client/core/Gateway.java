@@ -89,9 +89,20 @@ public final class Gateway implements Receiver {
         return environment.bank();
     }
 
-    /// The newest roster that has been proven.
+    /// The newest roster that has been proven, or the founding one before that. The banks that it lists have those
+    /// names for good, but one that it lacks may have joined since: see [#confirmRoster].
     public Roster roster() {
         return engine.rosters.current();
+    }
+
+    /// Whether a node has proven a roster since this gateway started.
+    public boolean hasProvenRoster() {
+        return engine.rosters.isProven();
+    }
+
+    /// A roster that is no older than this call. It fails without a quorum.
+    public CompletableFuture<Roster> confirmRoster(Duration timeout) {
+        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.rosters.confirm(deadline)));
     }
 
     /// Proves the roster anew, at the highest certified height seen. If it is not as expected, the act may be a few
@@ -200,6 +211,7 @@ public final class Gateway implements Receiver {
                         return completedFuture(new ReceiptLookup(lookup, null));
                     return engine.receipts
                             .at(answer.height(), answer.index(), deadline)
+                            .thenCompose(r -> engine.rosters.named(r, deadline))
                             .thenApply(r -> new ReceiptLookup(lookup, r));
                 }));
     }
@@ -208,7 +220,11 @@ public final class Gateway implements Receiver {
     /// passes it on checks that the asker is a party to it.
     public CompletableFuture<Receipt> receiptAt(long height, int index, Duration timeout) {
         if (height < 1 || index < 0) throw new IllegalArgumentException("heights count from 1, and indexes from 0");
-        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.receipts.at(height, index, deadline)));
+        return call(
+                timeout,
+                deadline -> engine.reads
+                        .whileLive(() -> engine.receipts.at(height, index, deadline))
+                        .thenCompose(receipt -> engine.rosters.named(receipt, deadline)));
     }
 
     /// An account's state, or that it does not exist.
@@ -227,7 +243,12 @@ public final class Gateway implements Receiver {
     public CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, Duration timeout) {
         if (fromHeight < 1 || fromIndex < 0)
             throw new IllegalArgumentException("heights count from 1, and indexes from 0");
-        return read(minHeight, timeout, (floor, deadline) -> engine.reads.feed(fromHeight, fromIndex, floor, deadline));
+        return read(
+                minHeight,
+                timeout,
+                (floor, deadline) -> engine.reads
+                        .feed(fromHeight, fromIndex, floor, deadline)
+                        .thenCompose(page -> engine.rosters.named(page, deadline)));
     }
 
     /// The highest certified height seen, once that is at least `minHeight`.

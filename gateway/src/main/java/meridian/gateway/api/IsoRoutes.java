@@ -139,12 +139,19 @@ final class IsoRoutes {
 
     private static List<Payment> translate(Call call, Document document) {
         var genesis = call.gateway().genesis();
+        // A BIC can change, so the founding roster will not do for one.
+        boolean wasProven = call.gateway().hasProvenRoster();
         Directory directory = call.tenant().directory().under(call.gateway().roster());
         var translator = new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
-        return translator.translate(document.messages());
+        List<Payment> payments = translator.translate(document.messages());
+        boolean namesAll =
+                payments.stream().map(Payment::instruction).allMatch(each -> each.from() != null && each.to() != null);
+        if (!namesAll || !wasProven) call.requireCurrentRoster();
+        return payments;
     }
 
     private static CompletionStage<Response> reload(Call call) {
+        if (!call.gateway().hasProvenRoster()) call.requireCurrentRoster();
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {

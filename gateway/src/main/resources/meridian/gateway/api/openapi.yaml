@@ -232,6 +232,17 @@ paths:
           description: As of one certified height.
           content: { application/json: { schema: { $ref: "#/components/schemas/Ledger" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/roster:
+    get:
+      operationId: getRoster
+      summary: The banks and nodes, as a quorum has confirmed them since the call began
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The file that `meridian roster export` writes.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/epochs:
     get:
       operationId: getEpochs
