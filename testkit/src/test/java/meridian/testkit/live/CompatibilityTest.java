@@ -102,17 +102,11 @@ class CompatibilityTest {
     void whatTheFirstReleaseHadCertifiedOrLockedWhenItWasKilledUnderLoadCarriesOver() throws Exception {
         Path home = dir.resolve("killed");
         Cluster killed = unpack(KILLED_ARCHIVE, home);
-        long sent = Files.readAllLines(home.resolve("sent.csv")).size() - 1L;
         Path receipt = home.resolve("receipt.json");
         try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
                 var _ = turns.lock();
                 var live = LiveCluster.reopen(killed.dir())) {
-            live.run("submit", home.resolve("sent.csv")).succeeded();
-            assertEquals((100_000 - sent) + ".00", live.balance("B01-1"));
-            for (JsonNode answer : JsonMapper.shared().readTree(home.resolve("answers.json"))) {
-                Reply now = live.get("B01", "/v1/transfers/" + Json.text(answer, "id"));
-                assertEquals(Json.integer(answer, "height"), Json.integer(now.json(), "height"));
-            }
+            assertEveryAnswerStands(live, home);
             live.run("pay B03-1 B02-2 1.00 --receipt", receipt).succeeded();
             live.run("down").succeeded();
             assertTrue(live.run("audit --node core-2").succeeded().contains("are sound"));
@@ -128,8 +122,19 @@ class CompatibilityTest {
         assertNothingWasRepaired(killed);
     }
 
+    /// Sends the recorded transfers again. Each pays once, and at the height that the release had answered.
+    static void assertEveryAnswerStands(LiveCluster live, Path home) throws Exception {
+        long sent = Files.readAllLines(home.resolve("sent.csv")).size() - 1L;
+        live.run("submit", home.resolve("sent.csv")).succeeded();
+        assertEquals((100_000 - sent) + ".00", live.balance("B01-1"));
+        for (JsonNode answer : JsonMapper.shared().readTree(home.resolve("answers.json"))) {
+            Reply now = live.get("B01", "/v1/transfers/" + Json.text(answer, "id"));
+            assertEquals(Json.integer(answer, "height"), Json.integer(now.json(), "height"));
+        }
+    }
+
     /// A process that cannot read its data repairs it from the others, which the balances would not show.
-    private static void assertNothingWasRepaired(Cluster cluster) throws IOException {
+    static void assertNothingWasRepaired(Cluster cluster) throws IOException {
         for (Entry process : cluster.processes()) {
             String log = Files.readString(cluster.logOf(process));
             assertFalse(log.contains("damage") || log.contains("fenced: ") || log.contains("cheated"), log);
@@ -206,7 +211,7 @@ class CompatibilityTest {
         assertEquals("newer_data", assertThrows(StartupException.class, start).code());
     }
 
-    private static Reply pay(LiveCluster live, UUID id) throws Exception {
+    static Reply pay(LiveCluster live, UUID id) throws Exception {
         return live.post("B01", "/v1/transfers", LiveCluster.transfer(id, "B01-1", "B02-2", "1250.00"));
     }
 
