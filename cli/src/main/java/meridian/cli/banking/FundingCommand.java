@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @AutoService(Subcommand.class)
@@ -51,18 +53,18 @@ public final class FundingCommand extends CommandGroup {
         @Option(
                 names = "--until",
                 paramLabel = "TIME",
-                description = "When the approval lapses, if sooner than in 7 days.")
+                description = "When the approval lapses, if sooner than at the seventh midnight in UTC.")
         @Nullable
         Instant until;
 
         @Option(names = "--print", description = "Only print the signed operations, to send over HTTP from elsewhere.")
         boolean onlyPrints;
 
-        /// The default changes only at midnight, so that repeating the command with its id sends the same bytes.
+        /// Whoever holds the treasury token can send a signed approval again, so the signature itself must lapse in
+        /// time. The limit changes only at midnight, so that a pending command repeats with the same bytes.
         long expiresMs() {
-            Instant end =
-                    until != null ? until : Instant.now().truncatedTo(DAYS).plus(8, DAYS);
-            return end.toEpochMilli();
+            Instant latest = Instant.now().truncatedTo(DAYS).plus(7, DAYS);
+            return (until != null && until.isBefore(latest) ? until : latest).toEpochMilli();
         }
     }
 
@@ -94,14 +96,16 @@ public final class FundingCommand extends CommandGroup {
     private static void approve(Kind kind, Sending sending, Terms terms, Approvers approvers)
             throws IOException, InterruptedException {
         long amount = Amount.parse(terms.amount, sending.spellings().decimals());
-        var signed = new Consent.Terms(
-                kind, sending.account(terms.account), amount, new Reference(terms.reference), approvers.expiresMs());
         var requests = new ArrayList<Request>();
         for (String bank : approvers.banks) {
             OwnBank own = OwnBank.of(sending.dir.open(), bank);
             ObjectNode json = operation(kind, sending, terms);
             if (own.hasTreasuryKey() || own.cluster().genesis().rulesVersion() > 1 || approvers.until != null) {
-                Consent consent = signed.signedBy(own.treasuryKey(), own.domain());
+                long expiresMs =
+                        approvers.onlyPrints ? approvers.expiresMs() : expiryOfRepeat(sending, bank, approvers);
+                Consent consent = new Consent.Terms(
+                                kind, sending.account(terms.account), amount, new Reference(terms.reference), expiresMs)
+                        .signedBy(own.treasuryKey(), own.domain());
                 json.put("expires_ms", consent.expiresMs())
                         .put("signature", consent.signature().toString());
             } else {
@@ -112,6 +116,17 @@ public final class FundingCommand extends CommandGroup {
         }
         if (!approvers.onlyPrints) sending.send(requests.stream());
         else for (Request request : requests) Terminal.out().println(request.json());
+    }
+
+    /// A repeat on a later day must send what the first run did, or it would be a conflict.
+    private static long expiryOfRepeat(Sending sending, String bank, Approvers approvers)
+            throws IOException, InterruptedException {
+        long asked = approvers.until == null ? Long.MAX_VALUE : approvers.until.toEpochMilli();
+        return sending.earlierReceipt(bank)
+                .flatMap(receipt -> Optional.ofNullable(receipt.findValue("expires_ms")))
+                .map(JsonNode::asLong)
+                .filter(stored -> stored <= asked)
+                .orElseGet(approvers::expiresMs);
     }
 
     private static void settle(Kind kind, Sending sending, Terms terms) throws IOException, InterruptedException {

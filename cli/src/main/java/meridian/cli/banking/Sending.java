@@ -39,6 +39,7 @@ import meridian.protocol.operation.Kind;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The options and the sending that every command here shares, as a picocli `@Mixin`. It prints a CSV row for each
@@ -91,9 +92,29 @@ final class Sending {
     /// The first of several: see [CommandIds].
     ObjectNode firstOperation(Kind kind, String bank, String name) throws IOException, InterruptedException {
         if (id.equals(freshId)) return operation(kind);
+        UUID first = ask(bank, gateway -> CommandIds.ofFirst(gateway, parsedId(), name));
+        return operation(kind, first);
+    }
+
+    /// The receipt of what an earlier run did under the command's id.
+    Optional<JsonNode> earlierReceipt(String bank) throws IOException, InterruptedException {
+        if (id.equals(freshId)) return Optional.empty();
+        return ask(
+                bank,
+                gateway -> gateway.outcome(parsedId()).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(Json.parse(gateway.receipt(parsedId()))));
+    }
+
+    private interface Question<T> {
+        T at(BankGateway gateway) throws InterruptedException;
+    }
+
+    /// Asks about an earlier run. With no answer, that run's fate is open.
+    private <T> T ask(String bank, Question<T> question) throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         try (var http = new ClusterHttp(cluster)) {
-            return operation(kind, CommandIds.ofFirst(new BankGateway(cluster, http, bank), parsedId(), name));
+            return question.at(new BankGateway(cluster, http, bank));
         } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
             throw new CommandFailure("pending (" + Causes.describe(e) + "); " + howToGoOn(), e);
         }

@@ -1,18 +1,22 @@
 package meridian.testkit.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.DAYS;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import meridian.protocol.json.Json;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,22 @@ class HeldIdsTest {
         cluster.run("cancel B01", id).failedWith("too late");
         cluster.run("pay-linked B01-2 B02-2 10.00 --id", id).succeeded();
         assertEquals("99990.00", cluster.balance("B01-2"));
+    }
+
+    @Test
+    void anApprovalIsSignedForAWeekAtMostAndARepeatSendsWhatTheFirstRunDid() throws Exception {
+        String approve = "funding approve-issue B01-1 5.00 --reference 0a --bank B02";
+        String printed =
+                cluster.run(approve + " --print --until 2999-01-01T00:00:00Z").succeeded();
+        long expiresMs = Json.integer(Json.parse(printed.getBytes(UTF_8)), "expires_ms");
+        assertTrue(expiresMs <= Instant.now().plus(7, DAYS).toEpochMilli(), printed);
+
+        // Yesterday's run had an earlier expiry than today's would.
+        UUID id = randomUUID();
+        String first = cluster.run(
+                        approve + " --id " + id + " --until", Instant.now().plus(5, DAYS))
+                .succeeded();
+        assertEquals(first, cluster.run(approve + " --id " + id).succeeded());
     }
 
     @Test
