@@ -13,5 +13,8 @@ wrong already.
 **Test.** `HoldIndexTest` cuts the list at many lengths. `DayIndexTest` does the same to the index of days, which had no
 such fault.
 
+**Beside it.** A statement's temporary file was checked only by its sums, so damage to an id or a counterparty passed.
+Each sorted run now has a checksum (`RunTest`).
+
 **Cost.** A crash loses what was not flushed, which is read from the feed again. So is everything once after the
 upgrade.

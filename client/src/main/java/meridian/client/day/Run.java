@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -14,7 +15,7 @@ import meridian.protocol.proof.FeedEntry;
 
 /// A stretch of a temporary file that holds entries sorted by account. Each account's entries follow a heading with
 /// its balances before and after them, because a statement gives the closing balance first.
-record Run(long start, long end) {
+record Run(long start, long end, long checksum) {
     /// At least a heading and an entry.
     private static final int RECORD_BYTES = 128;
 
@@ -24,8 +25,9 @@ record Run(long start, long end) {
     static Run append(FileChannel file, List<FeedEntry> sorted) throws IOException {
         long start = file.position();
         var out = ByteBuffer.allocate(BUFFER_BYTES);
+        var crc = new CRC32C();
         for (int i = 0, nextAccount = 0; i < sorted.size(); i++) {
-            if (out.remaining() < RECORD_BYTES) drain(out, file);
+            if (out.remaining() < RECORD_BYTES) drain(out, file, crc);
             FeedEntry entry = sorted.get(i);
             if (i == nextAccount) {
                 while (nextAccount < sorted.size()
@@ -36,8 +38,8 @@ record Run(long start, long end) {
             }
             put(out, entry);
         }
-        drain(out, file);
-        return new Run(start, file.position());
+        drain(out, file, crc);
+        return new Run(start, file.position(), crc.getValue());
     }
 
     private static void put(ByteBuffer out, FeedEntry entry) {
@@ -49,7 +51,8 @@ record Run(long start, long end) {
         out.put((byte) reference.length).put(reference);
     }
 
-    private static void drain(ByteBuffer out, FileChannel file) throws IOException {
+    private static void drain(ByteBuffer out, FileChannel file, CRC32C crc) throws IOException {
+        crc.update(out.duplicate().flip());
         for (out.flip(); out.hasRemaining(); ) file.write(out);
         out.clear();
     }
@@ -61,7 +64,7 @@ record Run(long start, long end) {
         return cursor;
     }
 
-    /// Reads a run, one account at a time.
+    /// Reads a run, one account at a time. Damage fails it when it reads the last bytes, at the latest.
     static final class Cursor {
         /// By account, and within one in the order in which the runs were written.
         static final Comparator<Cursor> ORDER =
@@ -70,6 +73,7 @@ record Run(long start, long end) {
         private final Run run;
         private final FileChannel file;
         private final ByteBuffer in;
+        private final CRC32C crc = new CRC32C();
         private long position;
         private AccountId account = AccountId.ofKey(0);
         private int entriesLeft;
@@ -139,8 +143,11 @@ record Run(long start, long end) {
             while (in.hasRemaining()) {
                 int read = file.read(in, position);
                 if (read < 0) throw new EOFException("a temporary file was cut short");
+                crc.update(in.slice(in.position() - read, read));
                 position += read;
             }
+            if (position == run.end && crc.getValue() != run.checksum)
+                throw new IOException("a temporary file is damaged");
             in.flip();
         }
     }
