@@ -11,6 +11,10 @@ chose what was compared.
 **Fix.** Each identifier of an agent or account is looked up by itself, and none may stand for another bank or account
 than the receipt's.
 
+It also took banks' names from `roster.json`, which nothing proves, and refused every message once the directory named a bank
+that this file lacked. It now knows the founders and the names that the receipt proves. Passing over the rows of other banks
+would have brought the first bug back, so they count as banks that the receipt does not name.
+
 **Test.** `TranslatorTest`.
 
 **Cost.** None.

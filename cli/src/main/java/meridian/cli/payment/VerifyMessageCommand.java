@@ -11,6 +11,7 @@ import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Message.Party;
 import meridian.gateway.iso.Payment;
@@ -23,11 +24,11 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verified;
-import meridian.protocol.roster.Roster;
 import meridian.server.process.SettingsFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @AutoService(Subcommand.class)
 @Command(
@@ -53,13 +54,20 @@ public final class VerifyMessageCommand implements Subcommand {
             throw new CommandFailure("--salt is " + 2 * Seal.SALT_BYTES + " hexadecimal digits");
         }
         Genesis genesis = SettingsFile.readGenesis(genesisFile);
-        Roster roster = SettingsFile.readRosterBeside(genesisFile, genesis).roster();
-        Verified<Receipt> receipt = verifiedReceipt(genesis);
+        byte[] json = VerifyCommand.read(receiptFile);
+        Verified<Receipt> receipt = verified(json, genesis);
         if (!(receipt.value().operation() instanceof Operation.Transfer transfer)
                 || receipt.value().outcome() != Outcome.APPLIED) {
             throw new CommandFailure("no payment was made: " + receipt.statement());
         }
-        Translator translator = TransferXml.translator(genesisFile, genesis, roster);
+        // A receipt that passes has these names only with their proof.
+        List<String> banks = Json.parse(json)
+                .path("banks")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
+        var directory = Directory.forReceipt(genesisFile.resolveSibling(Directory.NAME), genesis.roster(), banks);
+        var translator = new Translator(directory, genesis.currency(), genesis.decimals(), Long.MAX_VALUE);
         Payment payment;
         try (InputStream in = Files.newInputStream(file)) {
             payment = sealedBy(
@@ -81,8 +89,7 @@ public final class VerifyMessageCommand implements Subcommand {
         return 0;
     }
 
-    private Verified<Receipt> verifiedReceipt(Genesis genesis) throws IOException {
-        byte[] json = VerifyCommand.read(receiptFile);
+    private Verified<Receipt> verified(byte[] json, Genesis genesis) {
         try {
             return Receipt.verify(Json.parse(json), genesis, Ed25519.SCHEME);
         } catch (RuntimeException e) {

@@ -5,12 +5,13 @@ import static meridian.gateway.iso.Identifiers.compact;
 import static meridian.gateway.iso.Identifiers.fullBic;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
-import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +25,32 @@ public final class Directory {
 
     private final DirectoryRows rows;
     private final DirectoryRows changes;
-    private final Roster roster;
+    private final List<Known> banks;
+    private final Map<String, Integer> indexes = new HashMap<>();
     private final Map<String, Integer> bics = new HashMap<>();
     private final Map<String, String> members = new HashMap<>();
 
+    private record Known(String name, @Nullable String bic) {
+        static List<Known> in(Roster roster) {
+            return roster.banks().stream()
+                    .map(bank -> new Known(bank.name(), bank.bic()))
+                    .toList();
+        }
+    }
+
     Directory(DirectoryRows rows, DirectoryRows changes, Roster roster) {
+        this(rows, changes, Known.in(roster));
+    }
+
+    private Directory(DirectoryRows rows, DirectoryRows changes, List<Known> banks) {
         this.rows = rows;
         this.changes = changes;
-        this.roster = roster;
-        for (Bank bank : roster.banks()) {
+        this.banks = banks;
+        for (int index = 0; index < banks.size(); index++) {
+            Known bank = banks.get(index);
+            indexes.put(bank.name, index);
             // A BIC that two banks claim names neither.
-            if (bank.bic() != null) bics.merge(fullBic(bank.bic()), bank.index(), (_, _) -> -1);
+            if (bank.bic != null) bics.merge(fullBic(bank.bic), index, (_, _) -> -1);
         }
         var listedBics = new HashMap<String, String>();
         for (DirectoryRows layer : List.of(rows, changes)) {
@@ -54,13 +70,31 @@ public final class Directory {
         return DirectoryFile.readOnce(file, roster);
     }
 
+    /// The same for checking a receipt offline, where no roster is proven. Any further bank that the files name gets an
+    /// index that no bank of the receipt has, so its rows still contradict that.
+    ///
+    /// @param provenNames by index, the founders' included; or empty if the receipt names only founders
+    public static Directory forReceipt(Path file, Roster founders, List<String> provenNames) {
+        Directory read = DirectoryFile.readUnchecked(file, founders);
+        var banks = new ArrayList<>(read.banks);
+        Stream.concat(
+                        provenNames.stream(),
+                        Stream.of(read.rows, read.changes)
+                                .flatMap(layer -> layer.banks().stream())
+                                .map(DirectoryRows.Named::bank))
+                .distinct()
+                .filter(name -> read.bankNamed(name) < 0)
+                .forEach(name -> banks.add(new Known(name, null)));
+        return new Directory(read.rows, read.changes, banks);
+    }
+
     /// With no file, it knows the banks' names and the BICs in the roster.
     public static Directory of(Roster roster) {
         return new Directory(DirectoryRows.NONE, DirectoryRows.NONE, roster);
     }
 
     Directory under(Roster newer) {
-        return newer.banks().equals(roster.banks()) ? this : new Directory(rows, changes, newer);
+        return Known.in(newer).equals(banks) ? this : new Directory(rows, changes, newer);
     }
 
     /// A branch's BIC that is not listed stands for its head office. Negative if unknown.
@@ -75,8 +109,7 @@ public final class Directory {
 
     /// Negative if unknown.
     int bankNamed(String name) {
-        Bank bank = roster.bankNamed(name);
-        return bank == null ? -1 : bank.index();
+        return indexes.getOrDefault(name, -1);
     }
 
     /// Negative if unknown.
@@ -91,13 +124,13 @@ public final class Directory {
 
     @Nullable
     AccountId accountAt(int bank, String number) {
-        return roster.hasBank(bank)
-                ? account(DirectoryRows.keyOfAccount(roster.bank(bank).name(), number))
+        return bank >= 0 && bank < banks.size()
+                ? account(DirectoryRows.keyOfAccount(banks.get(bank).name, number))
                 : null;
     }
 
     int bankCount() {
-        return roster.banks().size();
+        return banks.size();
     }
 
     /// How many identifiers the main file gives.

@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -51,7 +53,16 @@ public final class DirectoryFile {
     }
 
     static Directory readOnce(Path file, Roster roster) {
-        return new DirectoryFile(file, Path.of(System.getProperty("user.home"), ".cache", "meridian")).reload(roster);
+        return forCommand(file).reload(roster);
+    }
+
+    /// Takes rows of banks that the roster lacks.
+    static Directory readUnchecked(Path file, Roster roster) {
+        return requireNonNull(forCommand(file).load(roster, _ -> {}, DirectoryIndex::rows));
+    }
+
+    private static DirectoryFile forCommand(Path file) {
+        return new DirectoryFile(file, Path.of(System.getProperty("user.home"), ".cache", "meridian"));
     }
 
     /// Throws [UnavailableException] until the files have been read.

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import meridian.gateway.iso.Message.Party;
 import meridian.gateway.iso.Message.Transaction;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// @param nowMs decides whether a transaction is due
 public record Translator(Directory directory, String currency, int decimals, long nowMs) {
     private static final int UNKNOWN = -1;
+    private static final Pattern LEDGER_SPELLING = Pattern.compile("[A-Za-z].*-[0-9]+");
 
     /// One payment for each transaction, in order.
     public List<Payment> translate(List<Message> messages) {
@@ -98,9 +100,10 @@ public record Translator(Directory directory, String currency, int decimals, lon
         if (Arrays.stream(banks).anyMatch(bank -> bank != account.bank())) return true;
         AccountId named = namedAlone(party, account.bank());
         if (named != null) return !named.equals(account);
-        // With no known agent, a bank's own number could be that of any bank.
-        return banks.length == 0
-                && IntStream.range(0, directory.bankCount())
+        if (banks.length > 0) return false;
+        // With no known agent, it may be the ledger's spelling at a bank that joined later, or any bank's own number.
+        return LEDGER_SPELLING.matcher(party.otherAccount()).matches()
+                || IntStream.range(0, directory.bankCount())
                         .anyMatch(bank -> directory.accountAt(bank, party.otherAccount()) != null);
     }
 
