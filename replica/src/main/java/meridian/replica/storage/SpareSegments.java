@@ -77,8 +77,18 @@ final class SpareSegments {
                 // A spare only saves time. If the disk is failing, the log's own writes will say so.
                 LOG.log(WARNING, "could not prepare a spare log segment: {0}", e.getMessage());
                 file.close();
+                abandon(name);
             }
         });
+    }
+
+    /// Its name would keep another from being started, and its bytes are of use on a disk that was full.
+    private void abandon(String name) {
+        try {
+            disk.delete(FILLING + name);
+        } catch (UncheckedIOException _) {
+            // The next start removes it.
+        }
     }
 
     private List<String> named(String prefix) {

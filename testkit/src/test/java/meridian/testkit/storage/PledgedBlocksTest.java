@@ -1,5 +1,6 @@
 package meridian.testkit.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -57,6 +58,15 @@ class PledgedBlocksTest {
         Disk index = node.volume().disk().folder("sealed-index");
         index.list().forEach(index::delete);
         assertNeverPledges(open(node.volume(), store), 1);
+    }
+
+    @Test
+    void andItDoesNotLeaveThatToTheSlowScan() {
+        open(node.volume(), store).run(4);
+        requireNonNull(bucket.objects().higherEntry(bucket.objects().firstKey())).getValue()[100] ^= 1;
+        Disk index = node.volume().disk().folder("sealed-index");
+        index.list().forEach(index::delete);
+        assertEquals(1, open(node.volume(), store).run(1).store.holdings().damageCount());
     }
 
     @Test

@@ -128,6 +128,15 @@ class RecordLogTest {
     }
 
     @Test
+    void aSpareThatCouldNotBeFilledLeavesNothingInTheWayOfTheNext() {
+        var filler = new ArrayDeque<Runnable>();
+        RecordLog.open(volume.disk(), SEGMENT_BYTES, dice, filler::add);
+        volume.failSyncs();
+        filler.remove().run();
+        assertEquals(1, segments().size());
+    }
+
+    @Test
     void aFailedSyncIsThrownToTheCaller() {
         RecordLog log = open(volume);
         log.append(dice.bytes(10));
