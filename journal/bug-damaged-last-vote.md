@@ -11,6 +11,7 @@ in silence, so a member could sign against a vote that it had sent.
 
 **Cost.** Two syncs for each group of votes in place of one. By the earlier measurement one takes 0.2 ms on a good disk. A slow disk delays a vote twice as long.
 `HandoverTest` counts trips by the clock, and three of its cases came out one higher, so its disks now sync in half the time. Its bounds are as they were.
+`ArchiveTest` compared the longest wait of 24 s of faults with that of a few calm seconds, 15.4 against 9.8 ms. With no fault at all it was 13.9, so both periods are now equally long.
 
 **Rejected.** Writing the mark before the sync, since every ordinary torn write would then fence its node, and a blackout could fence them all. Writing each group twice,
 which needs one sync but doubles the bytes and changes the format.

@@ -92,6 +92,10 @@ public final class Archive {
         return reads.failure();
     }
 
+    StoreHealth reads() {
+        return reads;
+    }
+
     Segments segments() {
         return requireNonNull(segments);
     }

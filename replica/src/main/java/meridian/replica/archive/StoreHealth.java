@@ -17,6 +17,7 @@ final class StoreHealth {
 
     private final LongSupplier clock;
     private volatile @Nullable Failure last;
+    private volatile @Nullable Long succeededNanos;
 
     StoreHealth(LongSupplier clock) {
         this.clock = clock;
@@ -29,6 +30,14 @@ final class StoreHealth {
 
     void succeeded() {
         last = null;
+        succeededNanos = clock.getAsLong();
+    }
+
+    /// Forgets a failure once calls of another kind have worked since, as this kind may not be made again for long.
+    void follow(StoreHealth other) {
+        Failure failure = last;
+        Long worked = other.succeededNanos;
+        if (failure != null && worked != null && worked - failure.nanos > REST.toNanos()) last = null;
     }
 
     boolean isResting() {

@@ -159,6 +159,7 @@ public final class Upkeep {
                     scans);
         }
         boolean worked = custody.step(clock.nanoTime());
+        archive.reads().follow(scans);
         hasAskedTheStore = true;
         return worked;
     }

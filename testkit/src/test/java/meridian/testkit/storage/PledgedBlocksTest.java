@@ -3,6 +3,7 @@ package meridian.testkit.storage;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -63,7 +64,8 @@ class PledgedBlocksTest {
     @Test
     void andItDoesNotLeaveThatToTheSlowScan() {
         open(node.volume(), store).run(4);
-        requireNonNull(bucket.objects().higherEntry(bucket.objects().firstKey())).getValue()[100] ^= 1;
+        requireNonNull(bucket.objects().higherEntry(bucket.objects().firstKey()))
+                .getValue()[100] ^= 1;
         Disk index = node.volume().disk().folder("sealed-index");
         index.list().forEach(index::delete);
         assertEquals(1, open(node.volume(), store).run(1).store.holdings().damageCount());
@@ -76,6 +78,15 @@ class PledgedBlocksTest {
         assertEquals(0, rig.run(10).upkeep.pledgeableHeight());
         bucket.suffer(Fault.NONE);
         assertEquals(node.records().size(), rig.run(10).upkeep.pledgeableHeight());
+    }
+
+    @Test
+    void theAlarmOfAFailedReadEndsThoughNobodyReadsAgain() {
+        ArchiveRig rig = open(node.volume(), store).run(4);
+        bucket.suffer(Fault.DOWN);
+        assertNull(rig.archive.blocks().read(1));
+        bucket.suffer(Fault.NONE);
+        assertNull(rig.run(10).upkeep.status().storeFailure());
     }
 
     @Test
