@@ -28,6 +28,7 @@ import meridian.protocol.evidence.MisbehaviourFile;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,11 +88,12 @@ public final class EvidenceCommand implements Subcommand {
 
     private void write(Map<String, MisbehaviourFile> byName) throws IOException {
         if (Files.exists(out) && !Files.isDirectory(out)) throw new CommandFailure(out + " is not a folder");
-        Files.createDirectories(out);
+        DurableFiles.createFolder(out);
         var table = new CsvOutput(Terminal.out(), "culprit", "offence", "file");
         for (var named : byName.entrySet()) {
             MisbehaviourFile file = named.getValue();
-            Path path = Files.write(out.resolve(named.getKey()), Json.toBytes(file.toJson()));
+            Path path = out.resolve(named.getKey());
+            DurableFiles.replace(path, Json.toBytes(file.toJson()));
             table.row(file.culprit().name(), file.proof().offence().code(), path);
         }
     }
