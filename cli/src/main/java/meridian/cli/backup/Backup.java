@@ -51,7 +51,7 @@ record Backup(
 
     /// The files at the top of a data folder that are true of every node. The others, such as an archive's promise, are
     /// restored only to the node that wrote them.
-    private static final Pattern OF_EVERY_NODE = Pattern.compile(".*/.*|(format|ledger|heap)-.*");
+    private static final Pattern OF_EVERY_NODE = Pattern.compile(".*/.*|(format|ledger|heap|archived)-.*");
 
     /// The files that no check of the blocks and the state reads whole.
     private static final Pattern DIGESTED = Pattern.compile("(epochs|annals|evidence)/.*");

@@ -12,6 +12,7 @@ import meridian.node.platform.FileDisk;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.ObjectStore;
 import meridian.replica.archive.Archive;
+import meridian.replica.catchup.ArchivedMark;
 import meridian.transport.process.DraftFolder;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
@@ -45,6 +46,8 @@ final class NodeBackups {
             DurableFiles.keep(Files.write(mark, new byte[0]));
             for (Path left : contentsOf(data)) DurableFiles.deleteTree(left);
             backup.copyTo(data, node.name());
+            // What the backup lacks may never have been pledged, as in a watcher's.
+            if (!node.name().equals(backup.node())) ArchivedMark.ensureIn(FileDisk.at(data));
             if (!node.name().equals(backup.node()) && forgetForeignSegments(node, genesis)) {
                 contents = BackupCheck.run(new Backup(data, Backup.filesIn(data), null, null), genesis, node);
             }

@@ -3,6 +3,7 @@ package meridian.replica.catchup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.FollowMessage.Pledge;
@@ -29,7 +30,16 @@ final class Keeper {
     private final StorageSettings settings;
     private final Pledges pledges;
     private final Scrubber scrubber;
-    private volatile Retention retention = Retention.KEEP;
+    /// What applies unless the node is a watcher.
+    private volatile Retention chosen = Retention.KEEP;
+
+    /// The highest that [#archivedHeight] is known to have been.
+    private final AtomicLong everArchivedHeight = new AtomicLong();
+
+    /// Belongs to the storage loop. Only a node that is set to prune has one.
+    private @Nullable ArchivedMark mark;
+
+    private volatile boolean hasTicked;
     private volatile long archivedHeight;
     private volatile @Nullable Upkeep upkeep;
     private @Nullable Pledge own;
@@ -51,15 +61,19 @@ final class Keeper {
                 disk.open(ARCHIVE_MARKER).close();
                 disk.sync();
             }
-            if (context.follower().audits()) retention = Retention.PRUNE;
-            else retention = disk.list().contains(ARCHIVE_MARKER) ? Retention.ARCHIVE : settings.retention();
+            chosen = disk.list().contains(ARCHIVE_MARKER) ? Retention.ARCHIVE : settings.retention();
+            if (chosen == Retention.PRUNE) {
+                // Older releases kept no mark, and had dropped what lies below their first block.
+                mark = new ArchivedMark(disk, firstHeld() - 1);
+                everArchivedHeight.accumulateAndGet(mark.height(), Math::max);
+            }
             var owner = new Upkeep.Owner(
                     context.self().name(), context.follower().epochs().domain(), identity);
             upkeep = new Upkeep(
                     context.platform(),
                     store,
                     context.follower().archive(),
-                    settings.withRetention(retention, settings.tailBytes()),
+                    settings.withRetention(chosen, settings.tailBytes()),
                     owner,
                     context.settings().replyBytes());
         });
@@ -67,10 +81,19 @@ final class Keeper {
 
     /// The height below which a missing block is not worth fetching. Any thread.
     long lowestWanted() {
-        if (retention != Retention.PRUNE) return 1;
+        if (retention() != Retention.PRUNE) return 1;
+        long tailStart = Math.max(oldestSnapshotHeight() + 1, firstHeld());
+        return context.follower().audits() ? tailStart : Math.min(tailStart, everArchivedHeight.get() + 1);
+    }
+
+    /// Not fixed at the start, when a node that joined after the genesis does not know its role yet.
+    private Retention retention() {
+        return context.follower().audits() ? Retention.PRUNE : chosen;
+    }
+
+    private long firstHeld() {
         List<HeightRange> held = store.holdings().ranges();
-        return Math.max(
-                oldestSnapshotHeight() + 1, held.isEmpty() ? 1 : held.getFirst().first());
+        return held.isEmpty() ? 1 : held.getFirst().first();
     }
 
     /// The height up to which enough archives have pledged. Any thread.
@@ -81,7 +104,7 @@ final class Keeper {
     @Nullable
     Pledge ownPledge() {
         Upkeep started = upkeep;
-        if (started == null || retention != Retention.ARCHIVE) return null;
+        if (started == null || retention() != Retention.ARCHIVE) return null;
         long height = started.pledgeableHeight();
         if (own == null || own.height() != height)
             own = pledges.sign(identity, context.self().name(), height);
@@ -95,17 +118,20 @@ final class Keeper {
 
     void tick() {
         archivedHeight = pledges.archivedHeight(context.status().roster());
+        everArchivedHeight.accumulateAndGet(archivedHeight, Math::max);
+        hasTicked = true;
         // Whatever the archives hold, a restart needs the blocks after a snapshot, and so does a peer that fetches it.
         long droppable =
                 Math.min(oldestSnapshotHeight(), context.follower().audits() ? Long.MAX_VALUE : archivedHeight);
         boolean keepsHistory = !context.follower().audits();
         var terms = new Upkeep.Terms(
                 oldestSnapshotHeight(),
-                retention == Retention.PRUNE ? droppable : 0,
+                retention() == Retention.PRUNE ? droppable : 0,
                 keepsHistory,
                 context.isMember(),
                 context.status().isAtPeak());
         store.loop().post(() -> {
+            if (keepsHistory && mark != null) mark.raiseTo(droppable);
             if (keepsHistory) scrubber.step(store.log(), context.settings().replyBytes() / 4);
             requireNonNull(upkeep).tick(terms);
         });
@@ -114,7 +140,7 @@ final class Keeper {
     /// Any thread.
     boolean hasRoomForOldBlocks() {
         Upkeep started = upkeep;
-        return started != null && started.hasRoomForOldBlocks();
+        return started != null && (hasTicked || chosen != Retention.PRUNE) && started.hasRoomForOldBlocks();
     }
 
     /// Any thread.

@@ -105,7 +105,14 @@ public final class Consortium {
 
     /// Makes a bank with one standby. Once the ledger has admitted it, [#welcome] sets up its machines.
     public BankDescription newBank() {
-        return world.founding().foundLateBank(newDice()).description().bank();
+        return newBank(Role.STANDBY);
+    }
+
+    public BankDescription newBank(Role ofItsNode) {
+        return world.founding()
+                .foundLateBank(ofItsNode, newDice())
+                .description()
+                .bank();
     }
 
     /// Adds an admitted bank's gateway and nodes, and starts none of them.

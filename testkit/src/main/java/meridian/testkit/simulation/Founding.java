@@ -75,8 +75,8 @@ final class Founding {
     }
 
     /// Makes the keys and the disk of a bank that is not in the genesis, with one standby.
-    BankSecrets foundLateBank(Dice dice) {
-        return foundBank(List.of(plan(Role.STANDBY, volumes.size(), dice)), dice);
+    BankSecrets foundLateBank(Role role, Dice dice) {
+        return foundBank(List.of(plan(role, volumes.size(), dice)), dice);
     }
 
     private NodePlan plan(Role role, int index, Dice dice) {
