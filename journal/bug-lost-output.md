@@ -10,7 +10,7 @@ at their end, so they could leave a gap too, and `submit` went on paying with no
 
 **Fix.** All results pass through `Results`, which checks each write, writes nothing after a failure, and throws with
 the number and text of the first line in doubt. `feed` adds the height to go on from, the commands that pay add their
-id, and `submit` stops sending. A receipt, proof or report that cannot be written is named.
+id, and `submit` stops sending. A receipt, proof or report is synced, and named if it cannot be written.
 
 **Test.** `LostOutputTest`.
 

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -260,8 +259,8 @@ final class Sending {
         Request last = tally.lastCertified;
         if (last == null) return;
         try {
-            Files.write(file, new BankGateway(cluster, http, last.bank).receipt(idOf(last)));
-        } catch (IOException | RuntimeException e) {
+            OutputFiles.write(file, new BankGateway(cluster, http, last.bank).receipt(idOf(last)));
+        } catch (RuntimeException e) {
             String remedy = "; to get it, repeat the command with --id " + id;
             throw new CommandFailure("certified, but without a receipt: " + Causes.describe(e) + remedy, e);
         }

@@ -1,9 +1,15 @@
 package meridian.cli.payment;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.cli.Causes;
@@ -33,8 +39,12 @@ public final class OutputFiles {
 
     /// A failure names the file, which the system's own message does not.
     static void write(Path file, Content content) {
-        try (var out = new BufferedOutputStream(Files.newOutputStream(file))) {
+        try (var channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            var out = new BufferedOutputStream(Channels.newOutputStream(channel));
             content.writeTo(out);
+            out.flush();
+            // Some disks report a failed write only now. A pipe cannot be synced.
+            if (Files.isRegularFile(file)) channel.force(true);
         } catch (IOException | UncheckedIOException e) {
             throw new CommandFailure(file + " could not be written whole: " + Causes.describe(e), e);
         }
