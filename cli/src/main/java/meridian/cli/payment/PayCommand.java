@@ -2,7 +2,6 @@ package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -105,8 +104,8 @@ public final class PayCommand implements Subcommand {
     private static void saveReceipt(BankGateway gateway, Order order, Answer answer, Path file)
             throws InterruptedException {
         try {
-            Files.write(file, gateway.receipt(order.id()));
-        } catch (IOException | RuntimeException e) {
+            OutputFiles.write(file, gateway.receipt(order.id()));
+        } catch (RuntimeException e) {
             String remedy = "; to get it, repeat the command with --id " + order.id();
             throw new CommandFailure(answer.describe() + ", but without a receipt: " + Causes.describe(e) + remedy, e);
         }

@@ -51,15 +51,15 @@ record Teller(
         this(bank, api, plan, genesis, recorder, newestHeight, ConcurrentHashMap.newKeySet());
     }
 
-    /// Some attempts go as pacs.008, so one id may come both ways. Once it has, it keeps to that: the transfer may
-    /// carry the message's seal, and JSON without it would be another transfer.
+    /// Some arrays go as pacs.008, and keep to that: a transfer with the message's seal and one without are different
+    /// payments. An altered one may come either way.
     ///
     /// Some go twice at once. Returns the second's answers if the first was refused, since a refusal speaks for no
     /// other attempt.
     List<Span> send(Call call, int first, int count, SplittableRandom dice) throws InterruptedException {
         boolean isDrawn = call != Call.REPEAT && dice.nextInt(MESSAGES_ONE_IN) == 0;
-        if (isDrawn && call != Call.ALTER) sealed.add(first);
-        boolean isMessage = isDrawn || (call != Call.ALTER && sealed.contains(first));
+        if (isDrawn && call == Call.SEND) sealed.add(first);
+        boolean isMessage = call == Call.ALTER ? isDrawn : sealed.contains(first);
         Api way = api.attempt(dice);
         long sentMicros = recorder.nowMicros();
         boolean isHedged = dice.nextInt(HEDGED_ONE_IN) == 0;
