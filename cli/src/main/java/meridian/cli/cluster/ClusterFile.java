@@ -96,6 +96,12 @@ public record ClusterFile(
                 version, genesis, accounts, basePort, drill, certificate, thisHost, more, gateways, spares);
     }
 
+    public ClusterFile withoutNode(Entry node) {
+        var rest = nodes.stream().filter(other -> !other.equals(node)).toList();
+        return new ClusterFile(
+                version, genesis, accounts, basePort, drill, certificate, thisHost, rest, gateways, spares);
+    }
+
     public ClusterFile onHost(String host) {
         return new ClusterFile(version, genesis, accounts, basePort, drill, certificate, host, nodes, gateways, spares);
     }

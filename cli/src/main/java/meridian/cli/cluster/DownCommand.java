@@ -21,8 +21,10 @@ public final class DownCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        int stopped =
-                new Processes(cluster).stop(names.isEmpty() ? cluster.localProcesses() : cluster.localProcesses(names));
+        List<String> present =
+                names.stream().filter(name -> !RemovedNodes.has(cluster, name)).toList();
+        int stopped = new Processes(cluster)
+                .stop(names.isEmpty() ? cluster.localProcesses() : cluster.localProcesses(present));
         Terminal.note("Stopped " + stopped + (stopped == 1 ? " process" : " processes"));
         return 0;
     }

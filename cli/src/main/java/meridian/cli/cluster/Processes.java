@@ -9,6 +9,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -53,7 +54,14 @@ public final class Processes {
     /// Starts a process as this one's child, and returns at once.
     Process spawn(Entry process) throws IOException {
         Files.deleteIfExists(cluster.listeningFileOf(process));
-        Process started = new ProcessBuilder(JavaCommand.of(cluster, process))
+        // The child notes its pid too, since this command may be killed before it can.
+        var words = new ArrayList<>(List.of(
+                "sh",
+                "-c",
+                "echo $$ >\"$0.new\" && mv \"$0.new\" \"$0\"; exec \"$@\"",
+                pidFileOf(process).toString()));
+        words.addAll(JavaCommand.of(cluster, process));
+        Process started = new ProcessBuilder(words)
                 .directory(cluster.folderOf(process).toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

@@ -35,20 +35,29 @@ public final class Startup {
         this.isFirstStart = cluster.processes().stream().map(cluster::logOf).noneMatch(Files::exists);
     }
 
-    /// Starts those that are not running, and returns once all are serving. On failure it stops what it started.
+    /// Starts those that are not running, and returns once all are serving. A failure stops nothing: a node that waits
+    /// for a quorum is part of it.
     public void bringUp(List<Entry> wanted) throws IOException, InterruptedException {
-        try {
-            start(wanted, true);
-        } catch (IOException | RuntimeException e) {
-            started.values().forEach(Process::destroyForcibly);
-            for (Process process : started.values()) process.waitFor();
-            throw e;
+        bringUp(wanted, _ -> List.of());
+    }
+
+    /// The same, where `hopeless` picks, among those that keep it waiting, any that it should not wait for.
+    public void bringUp(List<Entry> wanted, UnaryOperator<List<Entry>> hopeless)
+            throws IOException, InterruptedException {
+        start(wanted);
+        try (var http = new ClusterHttp(cluster)) {
+            await(wanted, waiting -> {
+                List<Entry> healthy = healthy(http, waiting);
+                return healthy.isEmpty() ? hopeless.apply(waiting) : healthy;
+            });
         }
+        makeCacheInBackground();
     }
 
     /// Starts those that are not running, and returns once all take calls, however far behind they are.
     public void startListening(List<Entry> wanted) throws IOException, InterruptedException {
-        start(wanted, false);
+        start(wanted);
+        makeCacheInBackground();
     }
 
     /// Returns once all are serving, whoever started them.
@@ -62,7 +71,7 @@ public final class Startup {
         makeCacheInBackground();
     }
 
-    private void start(List<Entry> wanted, boolean untilServing) throws IOException, InterruptedException {
+    private void start(List<Entry> wanted) throws IOException, InterruptedException {
         List<Entry> stopped = wanted.stream()
                 .filter(process -> processes.find(process).isEmpty())
                 .toList();
@@ -72,8 +81,6 @@ public final class Startup {
         }
         Unit.start(Unit.of(cluster, stopped));
         await(wanted, this::listening);
-        if (untilServing) awaitHealthy(wanted);
-        makeCacheInBackground();
     }
 
     private void prepare(List<Entry> stopped) throws IOException, InterruptedException {

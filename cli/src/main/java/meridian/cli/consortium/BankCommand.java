@@ -6,10 +6,14 @@ import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.cluster.RemovedNodes;
 import meridian.protocol.act.Change;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +45,12 @@ public final class BankCommand extends CommandGroup {
     void revokeKey(@Mixin BankOption bank, @Parameters(paramLabel = "PUBLIC_KEY") String key)
             throws IOException, InterruptedException {
         OwnBank own = bank.open();
+        Bank listed = OwnNodes.bestKnownRoster(own.cluster()).bankNamed(own.name());
+        if (listed != null && listed.suspended()) {
+            throw new CommandFailure(own.name()
+                    + " is suspended, so the key cannot pay; before it is reinstated, have the banks enact 'meridian propose revoke-key "
+                    + own.name() + " " + key + "'");
+        }
         own.enact(new Change.RevokeKey(own.name(), PublicKey.fromHex(key)));
     }
 
@@ -82,9 +92,18 @@ public final class BankCommand extends CommandGroup {
         OwnBank.owning(dir.open(), node).enact(new Change.RestNode(node, false));
     }
 
-    @Command(name = "remove-node", description = "Remove one of your standbys or watchers, which revokes its keys.")
+    @Command(
+            name = "remove-node",
+            description = "Remove one of your standbys or watchers, which revokes its keys and stops it.")
     void removeNode(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        OwnBank.owning(dir.open(), node).enact(new Change.RemoveNode(node));
+        Cluster cluster = dir.open();
+        if (RemovedNodes.has(cluster, node)) return;
+        OwnBank own = OwnBank.owning(cluster, node);
+        KnownRoster known = KnownRoster.of(cluster);
+        Roster roster =
+                known.isCurrent() ? known.roster() : OwnNodes.stateOf(cluster).roster();
+        if (roster.node(node) != null) own.enact(new Change.RemoveNode(node));
+        RemovedNodes.drop(cluster, cluster.node(node));
     }
 }

@@ -12,9 +12,17 @@ import meridian.transport.process.KeyFile;
 record ChangingKey(Path file) {
     Signer next() throws IOException {
         Path next = sibling(".next");
-        if (!Files.exists(next)) return KeyFile.create(next);
+        if (!hasNext()) {
+            DurableFiles.delete(next);
+            return KeyFile.create(next);
+        }
         DurableFiles.keep(next);
         return KeyFile.read(next);
+    }
+
+    /// A full disk could make an earlier release leave an empty one, of which the ledger cannot have heard.
+    boolean hasNext() throws IOException {
+        return Files.exists(sibling(".next")) && Files.size(sibling(".next")) > 0;
     }
 
     void adopt() throws IOException {

@@ -41,14 +41,33 @@ final class KeyRotation {
         if (keepsOld && isOnlyOne) throw new CommandFailure("a bank has one key of that kind, so none can be kept");
         if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
+        if (keepsOld && !key.hasNext() && inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND) {
+            PublicKey held = KeyFile.read(key.file()).key();
+            if (!inForce(kind).getLast().equals(held)) throw twoInForce();
+            Terminal.note("Finishing the last rotation, whose old key is still in force");
+            finish(held, kind, true);
+            return;
+        }
         Signer fresh = key.next();
         if (!inForce(kind).contains(fresh.key())) {
             boolean earlierRotationUnfinished = inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND;
+            if (earlierRotationUnfinished && keepsOld) throw twoInForce();
             if (earlierRotationUnfinished) retireAllBut(KeyFile.read(key.file()).key(), kind, false);
             own.enact(new Change.AddKey(own.name(), kind, ProvenKey.of(fresh, own.name(), own.domain())));
         }
         key.adopt();
-        if (!isOnlyOne) retireAllBut(fresh.key(), kind, keepsOld);
+        if (!isOnlyOne) finish(fresh.key(), kind, keepsOld);
+    }
+
+    private void finish(PublicKey adopted, Change.KeyKind kind, boolean keepsOld)
+            throws IOException, InterruptedException {
+        if (kind == Change.KeyKind.PAYMENT) SaltFile.attach(own.name(), own.keyFile(kind));
+        retireAllBut(adopted, kind, keepsOld);
+    }
+
+    private static CommandFailure twoInForce() {
+        return new CommandFailure(
+                "two keys of that kind are in force, and --keep-old revokes none; see 'meridian bank revoke-key'");
     }
 
     private List<PublicKey> inForce(Change.KeyKind kind) throws IOException {

@@ -48,6 +48,8 @@ final class NodeChanges {
 
     void rotateIdentity() throws IOException, InterruptedException {
         var key = new ChangingKey(NodeSettings.read(cluster.settingsOf(node)).identityKey());
+        // Before anything changes, since the key on trial may be the one in force.
+        var _ = OwnNodes.stateOf(cluster);
         key.undo();
         Signer fresh = key.next();
         switchOver(
@@ -61,23 +63,32 @@ final class NodeChanges {
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
     void move(Address to) throws IOException, InterruptedException {
         Path file = cluster.settingsOf(node);
-        byte[] before = Files.readAllBytes(file);
+        Path unfinished = file.resolveSibling("moving");
         Address from =
                 OwnNodes.stateOf(cluster).roster().requireNode(node.name()).address();
         Address listen = Objects.requireNonNullElse(NodeSettings.read(file).listen(), from);
         var change = new Change.MoveNode(node.name(), to);
         Address next = BankFolder.listening(to);
-        if (!listen.equals(BankFolder.listening(from)) || listen.equals(next)) {
-            own.enact(change);
+        if (!Files.exists(unfinished) && (!listen.equals(BankFolder.listening(from)) || listen.equals(next))) {
+            if (!from.equals(to)) own.enact(change);
             return;
         }
-        byte[] after = Json.toBytes(Json.parse(before).asObject().put("listen", next.toString()));
-        if (to.port() != listen.port()) requireFree(to.port());
+        if (to.port() != listen.port() && to.port() != from.port()) requireFree(to.port());
+        // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
+        DurableFiles.replace(unfinished, new byte[0]);
         switchOver(
                 change,
                 listed -> listed.address().equals(to),
-                () -> DurableFiles.replace(file, after),
-                () -> DurableFiles.replace(file, before));
+                () -> listenOn(next),
+                () -> listenOn(BankFolder.listening(from)));
+        DurableFiles.delete(unfinished);
+    }
+
+    private void listenOn(Address address) throws IOException {
+        Path file = cluster.settingsOf(node);
+        DurableFiles.replace(
+                file,
+                Json.toBytes(Json.parse(Files.readAllBytes(file)).asObject().put("listen", address.toString())));
     }
 
     /// Once the ledger has the address, a node that cannot listen there could not hear of its move back.
@@ -102,7 +113,8 @@ final class NodeChanges {
         }
         undo.make();
         if (wasRunning) restart();
-        throw new CommandFailure("the ledger has not taken the change; see 'meridian status', and run this again");
+        throw new CommandFailure(
+                "the change has not taken effect, and still may; see 'meridian status', and run this again");
     }
 
     private void restart() throws IOException, InterruptedException {

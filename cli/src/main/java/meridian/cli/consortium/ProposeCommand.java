@@ -17,10 +17,12 @@ import meridian.cli.layout.BankFolder;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.roster.Location;
+import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Parameter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,6 +77,16 @@ public final class ProposeCommand extends CommandGroup {
     @Command(name = "remove-node", description = "Remove a standby or watcher.")
     void removeNode(@Mixin Draft draft, @Parameters(paramLabel = "NODE") String node) throws IOException {
         draft.write(new Change.RemoveNode(node));
+    }
+
+    @Command(name = "revoke-key", description = "Revoke a key of a bank that cannot do so itself, being suspended.")
+    void revokeKey(
+            @Mixin Draft draft,
+            @Parameters(paramLabel = "BANK") String bank,
+            @Parameters(paramLabel = "PUBLIC_KEY") String key)
+            throws IOException {
+        Names.checkBank(bank);
+        draft.write(new Change.RevokeKey(bank, PublicKey.fromHex(key)));
     }
 
     @Command(description = "Record where a node runs, so that swaps can spread the seats.")

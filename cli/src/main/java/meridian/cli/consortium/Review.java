@@ -2,9 +2,11 @@ package meridian.cli.consortium;
 
 import java.io.IOException;
 import meridian.cli.CommandFailure;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.protocol.act.Change;
 import meridian.protocol.genesis.BankDescription;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
@@ -17,6 +19,10 @@ final class Review {
         if (change instanceof Change.OfDescription described)
             requireOwnBic(described.bank(), OwnNodes.bestKnownRoster(cluster));
         if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
+        if (change instanceof Change.SwitchRules(int version, long height) && version > Genesis.LATEST_RULES) {
+            Terminal.note("This build does not know version " + version + " of the rules. Its nodes stop at height "
+                    + height + ", and no restart ceremony can pass that");
+        }
     }
 
     /// A BIC that two banks claim names neither, so no pacs.008 could use it.

@@ -16,6 +16,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.RemovedNodes;
 import meridian.cli.csv.Spellings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.BankDescription;
@@ -24,6 +25,7 @@ import meridian.protocol.genesis.Endorsement;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.genesis.SignedDescription;
+import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
@@ -90,14 +92,32 @@ public final class BankFolder {
     public static NodeDescription addNode(Cluster cluster, String bank, String spec) throws IOException {
         NodePlan plan = plan(spec);
         if (plan.role() == Role.CORE) throw new CommandFailure("a new node is a standby or a watcher");
-        if (Files.exists(cluster.dir().resolve(plan.name())))
-            throw new CommandFailure(cluster.dir() + " already holds " + plan.name());
+        Path described = cluster.dir().resolve(plan.name()).resolve("description.json");
+        if (cluster.nodes().stream().anyMatch(node -> node.name().equals(plan.name())))
+            return describedBefore(plan, described);
+        if (Files.exists(cluster.dir().resolve(plan.name()))) {
+            // One that has never run is what an interrupted attempt left.
+            if (Files.exists(described.resolveSibling("log")))
+                throw new CommandFailure(cluster.dir() + " already holds " + plan.name());
+            RemovedNodes.setAside(cluster, plan.name());
+        }
         var files = new ProcessFiles(cluster.dir());
         NodeDescription node = files.createNode(plan);
+        DurableFiles.replace(described, Json.toBytes(node.toJson()));
         var http = loopback(node.address().port() + 1, cluster.file().thisHost());
         Entry entry = files.writeNode(node.name(), bank, node.address(), http);
         new Cluster(cluster.dir(), cluster.file().withNode(entry)).save();
         return node;
+    }
+
+    /// For a proposal that was not written, or has expired.
+    private static NodeDescription describedBefore(NodePlan plan, Path described) {
+        if (Files.exists(described)) {
+            NodeDescription node = PublicFiles.read(described, json -> NodeDescription.fromJson(Json.parse(json)));
+            if (node.address().equals(plan.address()) && node.location().equals(plan.location())) return node;
+        }
+        throw new CommandFailure(
+                "the folder already holds " + plan.name() + "; 'meridian bank remove-node' takes it out");
     }
 
     /// Where a node that others reach at this address listens.

@@ -1,8 +1,10 @@
 package meridian.cli.restart;
 
+import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.consortium.OwnBank;
+import meridian.protocol.roster.Bank;
 import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
 import picocli.CommandLine.Option;
@@ -13,14 +15,37 @@ final class Losses {
 
     @Option(
             names = "--void-lost-blocks",
-            description = "Go on although no report has a block that was certified. Its certificates become void.")
+            description =
+                    "Go on although the plan leaves out a block that was or may have been certified. Its certificates become void.")
     boolean accepted;
 
-    /// Tells of all that the plan drops, and refuses a certain loss that was not accepted.
+    /// Tells of all that the plan drops, and refuses a loss, or one that another report could prevent, that was not
+    /// accepted.
     void review(Plan plan) {
-        for (Dropped dropped : plan.dropped()) {
+        List<String> reporters =
+                plan.reports().stream().map(signed -> signed.report().bank()).toList();
+        review(plan.dropped(), reporters);
+        List<String> absent = plan.banks().roster().banks().stream()
+                .map(Bank::name)
+                .filter(bank -> !reporters.contains(bank))
+                .toList();
+        if (!absent.isEmpty())
+            Terminal.note("No report from " + String.join(", ", absent)
+                    + ": any certificate of theirs above the plan's blocks becomes void");
+    }
+
+    void review(List<Dropped> blocks, List<String> reporters) {
+        for (Dropped dropped : blocks) {
             String banks = String.join(", ", dropped.banks());
             if (dropped.reason() == Dropped.Reason.DISPUTED) {
+                List<String> absent = dropped.banks().stream()
+                        .filter(bank -> !reporters.contains(bank))
+                        .toList();
+                if (!absent.isEmpty() && !accepted) {
+                    throw new CommandFailure(
+                            "block " + dropped.height() + " has a rival, and " + String.join(", ", absent)
+                                    + " may hold a certificate for it: get their reports, or go on with --void-lost-blocks");
+                }
                 Terminal.note("Block " + dropped.height() + " is left out, since its proposer signed a rival. It has "
                         + (banks.isEmpty() ? "no batches" : "batches of " + banks)
                         + ", and any certificate for it is void");

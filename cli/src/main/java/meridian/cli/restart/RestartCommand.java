@@ -4,6 +4,7 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -164,22 +165,48 @@ public final class RestartCommand extends CommandGroup {
                 plan.banks().certificate().statement().height(),
                 plan.banks().roster(),
                 handovers);
-        DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
+
         try (var node = party.stopBestNode().orElse(null)) {
             if (node != null) install(node, plan, reports, handovers);
         }
+        DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
         Withdrawal.end(cluster, party.banks());
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.out().println(summary(plan));
+    }
+
+    @Command(description = "Call the ceremony off at your bank once the ledger runs without it, and start everything.")
+    void cancel(@Mixin Party party) throws IOException, InterruptedException {
+        Cluster cluster = party.dir.open();
+        List<OwnBank> banks = party.banks();
+        try (var nodes = new OwnNodes(cluster)) {
+            if (!nodes.seeProgress())
+                throw new CommandFailure(
+                        "no node here sees the ledger advance, so the ceremony may yet take place; see 'meridian status'");
+        }
+        long epoch = OwnNodes.bestKnownRoster(cluster).committee().epoch();
+        for (OwnBank bank : banks) {
+            if (Files.exists(promiseOf(bank, epoch)))
+                throw new CommandFailure(bank.name() + " has signed a restart of epoch " + epoch
+                        + ", which may yet void what that committee certifies");
+        }
+        Withdrawal.end(cluster, banks);
+        new Startup(cluster).startListening(cluster.localProcesses());
+        Terminal.note("The ceremony is called off here");
     }
 
     /// The bank's other nodes fetch the restart like any block.
     private static void install(StoppedNode node, Plan plan, Reports reports, List<Handover> handovers)
             throws IOException {
         Certificate<Commit> newest = node.replica().newestCertificate();
-        if (newest != null
-                && (newest.statement().epoch() > plan.last().epoch()
-                        || newest.statement().equals(plan.last()))) return;
+        if (newest != null && newest.statement().equals(plan.last())) return;
+        if (newest != null && newest.statement().epoch() > plan.last().epoch()) {
+            Handover end = node.storedEpochs().endOf(plan.last().epoch());
+            if (end != null && end.last().equals(plan.last())) return;
+            throw new CommandFailure(
+                    node.name() + " has left epoch " + plan.last().epoch()
+                            + " without this restart, so the old committee has gone on; see 'meridian restart cancel'");
+        }
         var rehearsal = node.rehearse();
         rehearsal.confirm(plan, reports);
         rehearsal.install(handovers);
@@ -187,11 +214,23 @@ public final class RestartCommand extends CommandGroup {
 
     /// A guard against running the ceremony by mistake.
     private static void requireStalled(Cluster cluster) throws IOException, InterruptedException {
+        long seen = Withdrawal.heightAt(cluster, cluster.gatewayProcesses());
         try (var nodes = new OwnNodes(cluster)) {
-            if (nodes.seeProgress())
+            if (nodes.seeProgress() || hasPassed(cluster, seen))
                 throw new CommandFailure(
                         "the ledger is still advancing, so it needs no restart; see 'meridian status'");
         }
+    }
+
+    /// The bank's nodes may be down or cut off while its gateways pay through the others.
+    private static boolean hasPassed(Cluster cluster, long seen) throws IOException, InterruptedException {
+        if (seen == 0) return false;
+        Thread.sleep(Duration.ofSeconds(2));
+        return Withdrawal.heightAt(cluster, cluster.gatewayProcesses()) > seen;
+    }
+
+    private static Path promiseOf(OwnBank bank, long epoch) {
+        return bank.folder().resolve("restart-of-epoch-" + epoch);
     }
 
     private static void requireCovered(OwnBank bank, Plan plan) {
@@ -214,7 +253,7 @@ public final class RestartCommand extends CommandGroup {
 
     /// Two restarts of one epoch would be a fork, so the promise is on disk before the signature leaves.
     private static Approval approveOnce(OwnBank bank, Restart.Order order) throws IOException {
-        Path promise = bank.folder().resolve("restart-of-epoch-" + order.epoch());
+        Path promise = promiseOf(bank, order.epoch());
         if (Files.exists(promise) && !PublicFiles.read(promise, Hash::of).equals(order.hash())) {
             throw new CommandFailure(bank.name() + " has already signed another restart of epoch " + order.epoch());
         }

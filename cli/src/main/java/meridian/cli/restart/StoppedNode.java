@@ -18,9 +18,12 @@ import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.proof.EpochChain;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.StoppedReplica;
+import meridian.replica.storage.BlockStore;
+import meridian.replica.storage.StorageSettings;
 import meridian.transport.process.FolderLock;
 
 /// A node's data folder, held while its process is stopped. Closing it starts the node again if it was running.
@@ -60,6 +63,12 @@ final class StoppedNode implements AutoCloseable {
                 Ed25519.SCHEME,
                 () -> Files.exists(opening) ? PublicFiles.read(opening, OpeningBalances::fromBytes) : null,
                 this::await);
+    }
+
+    EpochChain storedEpochs() throws IOException {
+        var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
+        store.open(EpochChain.of(cluster.genesis(), Ed25519.SCHEME));
+        return store.epochs();
     }
 
     Rehearsal rehearse() throws IOException {

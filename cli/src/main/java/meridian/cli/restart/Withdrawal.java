@@ -20,6 +20,8 @@ import meridian.client.store.EarlyFile;
 import meridian.protocol.act.Act;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
@@ -39,28 +41,47 @@ final class Withdrawal {
 
     /// Notes the height that each gateway has seen certified, stops them, and keeps them from starting.
     static void holdGateways(Cluster cluster, List<OwnBank> banks) throws IOException, InterruptedException {
-        DurableFiles.replace(cluster.dir().resolve(RosterFile.RESTART_PENDING), new byte[0]);
-        try (var http = new ClusterHttp(cluster)) {
-            for (OwnBank bank : banks) {
-                var status = http.probe(bank.gateway(), "/v1/status", TIMEOUT)
-                        .join()
-                        .filter(answer -> answer.statusCode() == 200);
-                if (status.isEmpty()) continue;
-                long height = Json.integer(Json.parse(status.get().body()), "height");
-                DurableFiles.replace(
-                        bank.folder().resolve(SEEN), new Writer().u64(height).toBytes());
-            }
+        Path pending = cluster.dir().resolve(RosterFile.RESTART_PENDING);
+        // The gateways have been free to run since any report that is still here.
+        if (!Files.exists(pending)) {
+            for (OwnBank bank : banks) reopen(bank);
+        }
+        DurableFiles.replace(pending, new byte[0]);
+        for (OwnBank bank : banks) {
+            long height = Math.max(seenHeight(bank), heightAt(cluster, bank.gateways()));
+            DurableFiles.replace(
+                    bank.folder().resolve(SEEN), new Writer().u64(height).toBytes());
         }
         new Processes(cluster).stop(cluster.localGatewayProcesses());
+    }
+
+    /// The highest certified height that any of these gateways has seen, or 0 if none answers.
+    static long heightAt(Cluster cluster, List<Entry> gateways) throws IOException {
+        try (var http = new ClusterHttp(cluster)) {
+            return gateways.stream().map(gateway -> http.probe(gateway, "/v1/status", TIMEOUT)).toList().stream()
+                    .flatMap(status -> status.join().stream())
+                    .filter(answer -> answer.statusCode() == 200)
+                    .mapToLong(answer -> Json.integer(Json.parse(answer.body()), "height"))
+                    .max()
+                    .orElse(0);
+        }
+    }
+
+    /// Makes way for a new report, which keeps all that the old one held.
+    private static void reopen(OwnBank bank) throws IOException {
+        if (hasReported(bank))
+            DurableFiles.move(bank.folder().resolve(REPORT), bank.folder().resolve(SALVAGED));
     }
 
     /// @param otherGateways the data folders of gateways that the cluster does not list
     static Report.Signed report(OwnBank bank, List<Path> otherGateways) throws IOException, InterruptedException {
         Path file = bank.folder().resolve(REPORT);
-        if (Files.exists(file)) return reportOf(bank);
+
         var nodes = new ArrayList<StoppedNode>();
         try {
             for (Entry node : bank.nodes()) nodes.add(new StoppedNode(bank.cluster(), node));
+            if (hasReported(bank) && !isOutrun(reportOf(bank).report(), nodes)) return reportOf(bank);
+            reopen(bank);
             Report held = salvaged(bank, nodes, otherGateways);
             var offers = new ArrayList<Act.Restart.Seat>();
             for (StoppedNode node : nodes) {
@@ -81,6 +102,17 @@ final class Withdrawal {
         } finally {
             for (StoppedNode node : nodes) node.close();
         }
+    }
+
+    /// Whether the ledger has gone on since the report. Fetching the last blocks from other nodes does not count.
+    private static boolean isOutrun(Report report, List<StoppedNode> nodes) throws IOException {
+        for (StoppedNode node : nodes) {
+            Certificate<Commit> newest = node.replica().newestCertificate();
+            if (newest != null
+                    && newest.statement().height() > report.height()
+                    && newest.statement().timeMillis() > report.timeMillis()) return true;
+        }
+        return false;
     }
 
     /// After a fork: gives up the branch that the bank's nodes and gateways are on, so that its next report holds
@@ -136,9 +168,10 @@ final class Withdrawal {
     /// All above the block log lives in the signing record, which goes with the old key.
     private static Report salvaged(OwnBank bank, List<StoppedNode> nodes, List<Path> otherGateways) throws IOException {
         Path file = bank.folder().resolve(SALVAGED);
-        if (Files.exists(file)) return read(file).report();
+
         var salvage = new Salvage();
         for (StoppedNode node : nodes) salvage.add(node.replica());
+        if (Files.exists(file)) salvage.include(read(file).report());
         for (Entry gateway : bank.gateways()) salvage.present(EarlyFile.read(dataOf(gateway, bank)));
         for (Path data : otherGateways) salvage.present(EarlyFile.read(data));
         return keep(bank, file, salvage.report(bank.name(), 0, List.of())).report();

@@ -1,7 +1,5 @@
 package meridian.replica.restart;
 
-import static meridian.protocol.wire.MalformedException.require;
-
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -14,6 +12,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Names;
+import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -52,16 +51,25 @@ public record Report(
 
     /// Not yet known to be valid.
     public record Signed(Report report, Signature signature) implements Writable {
+        /// The report without offers of nodes that the roster does not give its bank. A bank's folder may hold a node
+        /// that
+        /// was removed or only proposed, and the bank has destroyed its keys by the time that anyone can tell.
         public Report verified(Roster roster, SigningDomain domain) {
             new Approval(report.bank, signature).check(report, roster, domain);
-            for (Act.Restart.Seat offer : report.offers) {
-                require(
-                        roster.bank(roster.requireNode(offer.node()).bank())
-                                .name()
-                                .equals(report.bank),
-                        report.bank + " offers another bank's node");
-            }
-            return report;
+            var own = report.offers.stream()
+                    .filter(offer -> {
+                        Node node = roster.node(offer.node());
+                        return node != null && roster.bank(node.bank()).name().equals(report.bank);
+                    })
+                    .toList();
+            return new Report(
+                    report.version,
+                    report.bank,
+                    report.timeMillis,
+                    report.certificate,
+                    report.tail,
+                    report.backing,
+                    own);
         }
 
         public static Signed read(Reader in) {

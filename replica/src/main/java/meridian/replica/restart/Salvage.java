@@ -29,15 +29,34 @@ public final class Salvage {
         if (newest != null
                 && (highest == null
                         || newest.statement().height() > highest.statement().height())) highest = newest;
-        // After a hand-over within the bank, one node's void blocks may have the heights of the other's real ones.
-        for (Block block : node.tailAbove(newest)) {
-            tail.merge(
-                    block.height(),
-                    block,
-                    (one, other) -> one.header().epoch() > other.header().epoch() ? one : other);
-        }
+        node.tailAbove(newest).forEach(this::addToTail);
         backed.add(node.backedAbove(newest));
         results.addAll(backed.getLast().results());
+    }
+
+    /// Takes what an earlier attempt salvaged, whose signing records may be gone. Call it after adding the nodes.
+    public void include(Report earlier) {
+        Certificate<Commit> then = earlier.certificate();
+        if (then != null
+                && (highest == null
+                        || (then.statement().epoch() >= highest.statement().epoch()
+                                && then.statement().height()
+                                        > highest.statement().height()))) highest = then;
+        long height = highest == null ? 0 : highest.statement().height();
+        earlier.tail().stream().filter(block -> block.height() > height).forEach(this::addToTail);
+        Backing backing = earlier.backing();
+        results.addAll(backing.results());
+        backed.add(new BackedBlocks(backing.votes(), List.of(), backing.headers(), null, backing.blocks()));
+        backing.trails()
+                .forEach(trail -> backed.add(new BackedBlocks(List.of(), List.of(), List.of(), trail, List.of())));
+    }
+
+    /// After a hand-over within the bank, one node's void blocks may have the heights of the other's real ones.
+    private void addToTail(Block block) {
+        tail.merge(
+                block.height(),
+                block,
+                (one, other) -> one.header().epoch() > other.header().epoch() ? one : other);
     }
 
     /// Takes the certificates of a gateway that has stopped.
@@ -50,7 +69,10 @@ public final class Salvage {
                 all(BackedBlocks::votes).toList(),
                 List.copyOf(results),
                 all(BackedBlocks::headers).toList(),
-                backed.stream().flatMap(node -> Stream.ofNullable(node.trail())).toList(),
+                backed.stream()
+                        .flatMap(node -> Stream.ofNullable(node.trail()))
+                        .distinct()
+                        .toList(),
                 all(BackedBlocks::blocks)
                         .filter(block -> !block.equals(tail.get(block.height())))
                         .toList());
