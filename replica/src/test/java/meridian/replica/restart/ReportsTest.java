@@ -58,7 +58,9 @@ class ReportsTest extends FourBanks {
         assertRefused("too few reports", () -> reports(two));
         assertRefused("reports twice", () -> with.apply(two.getFirst()));
         assertRefused("older than the ledger's last block", () -> with.apply(report(2, 0, "core-2", List.of())));
-        assertRefused("another bank's node", () -> with.apply(report(2, NOW, "core-3", List.of())));
+        assertRefused(
+                "no report offers core-3",
+                () -> with.apply(report(2, NOW, "core-3", List.of())).seating(List.of("core-3")));
         assertRefused(
                 "not its governance key's",
                 () -> with.apply(new Report.Signed(
