@@ -25,6 +25,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +49,16 @@ class FundingTest {
                     Outcome.APPLIED, bench.run(bank, bench.signed(bank, funding(Kind.APPROVE_ISSUE, account), NEVER)));
         }
         assertEquals(Outcome.APPLIED, bench.run(0, funding(Kind.ISSUE, account)));
+    }
+
+    /// Old blocks must replay as they did, so this holds until the banks switch the rules.
+    @Test
+    @KnownBug("three payment keys created money")
+    void aLedgerThatTheFirstReleaseFoundedIsAsSafeBeforeItsSwitch() {
+        bench = ledger(1, 30, Parameters.defaults().with(Parameter.FUNDING_APPROVALS, 3));
+        for (int bank = 0; bank < 3; bank++) bench.run(bank, approval());
+
+        assertEquals(Outcome.NOT_APPROVED, issue(), "three payment keys created money");
     }
 
     @Test

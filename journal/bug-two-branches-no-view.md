@@ -1,0 +1,13 @@
+# No view opens when a proposer has signed two branches and f others are down
+
+**Found by.** The design of early certificates, and again by a model-run review of ordering. It is open, and has no cure.
+
+**How it shows.** A leader shows f honest members one block and f others another, and f further members are down. The 2f+1 that are up
+make no valid opening, so the ledger waits until one more returns.
+
+**Why no design with a certificate of 3f votes has a cure.** Either branch may have a voted certificate. Its signers would be its f tips, the f
+members that are down, the proposer, and f-1 liars among the tips of the other branch, who now hide that vote. Both worlds look the same to
+those that are up, so any base may void a certificate that a bank holds. The case also takes f+1 faults: only 2f honest members are up. A voted
+certificate of all 3f+1 would cure it, at the price of the three trips whenever one member is slow. The 10 s need 2f+1 honest members.
+
+**Test.** `KnownStopsTest.aViewOpensThoughItsProposerSignedTwoBranchesAndFOthersAreDown`, which is expected to fail.

@@ -1,0 +1,102 @@
+package meridian.testkit.evidence;
+
+import static java.time.Duration.ofSeconds;
+import static meridian.protocol.vote.Vote.Kind.FINALIZE;
+import static meridian.protocol.vote.Vote.Kind.NOTARIZE;
+import static meridian.protocol.vote.Vote.Kind.PROPOSE;
+import static meridian.testkit.evidence.Members.result;
+import static meridian.testkit.evidence.Members.signed;
+import static meridian.testkit.evidence.Members.vote;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainEnd;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.vote.Nullify;
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Rank;
+import meridian.protocol.vote.Vote;
+import meridian.testkit.KnownBug;
+import meridian.testkit.evidence.Witnesses.Party;
+import org.junit.jupiter.api.Test;
+
+/// The README's known issues in which both halves of an offence reach honest parties, and no proof is made.
+class KnownUnprovedCheatsTest {
+    private static final String UNPROVED = "nobody holds a proof";
+
+    private final Witnesses world = new Witnesses();
+    private final Party one = world.node("core-4", List.of(), "core-6");
+    private final Party two = world.node("core-6", List.of(), "core-4");
+
+    @Test
+    @KnownBug(UNPROVED)
+    void aNullifyIsComparedWithAFinalizeOfAnyAge() {
+        one.sees(signed(vote(FINALIZE, 1, 5), 2));
+        decideUpTo(5);
+        world.pass(ofSeconds(70));
+
+        two.sees(signed(new Nullify(1, 1, new Rank(1, 4)), 2));
+
+        assertProved();
+    }
+
+    @Test
+    @KnownBug(UNPROVED)
+    void twoVotesOffTheChainMeetAcrossAnyNumberOfTheirSignersStrays() {
+        decideUpTo(5);
+        one.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(1, 1, 1, 1)), 2));
+        for (int view = 3; view < 1500; view++) {
+            one.sees(signed(new Vote(NOTARIZE, 1, view, 6, Hash.ZERO), 2));
+            if (view % 25 == 0) world.pass(ofSeconds(1));
+        }
+
+        two.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(2, 2, 2, 2)), 2));
+
+        assertProved();
+    }
+
+    /// The lower PROPOSE is on the chain, so it never travels, and the higher one travels without its header.
+    @Test
+    @KnownBug(UNPROVED)
+    void aHeaderThatDoesNotJoinIsProvedThoughItsHolderLacksTheProposalBelow() {
+        ChainEnd start = ChainEnd.ofEpoch(Members.COMMITTEE, Hash.ZERO);
+        BlockHeader lower = start.child(1, List.of(), List.of());
+        BlockHeader higher = ChainEnd.at(start.child(2, List.of(), List.of())).child(2, List.of(), List.of());
+        for (Party party : List.of(one, two)) party.witness.settled(Members.resultOf(lower.hash(), 1), 1);
+
+        var liar = new Peer.Node("core-1");
+        one.witness.receive(
+                liar, new Proposal(lower, signed(lower.vote(PROPOSE), 0).signature()));
+        two.witness.receive(
+                liar, new Proposal(higher, signed(higher.vote(PROPOSE), 0).signature()));
+
+        assertProved();
+    }
+
+    /// It takes 2f+1 liars, so that no signer of the early certificate keeps the headers that would trace it.
+    @Test
+    @KnownBug(UNPROVED)
+    void aForkWithAnEarlyCertificateOfLiarsAloneConvictsSomebody() {
+        for (Party party : List.of(one, two)) party.accepts(Members.certificate(result(5), 0, 1, 2, 4, 6));
+        Party gateway = world.gateway(0, "core-4", "core-6");
+
+        var early = Members.outcome(Outcome.Grade.LOCKED, 1, Members.rivalResult(9));
+        gateway.witness.unsettled(Members.certificate(early, 0, 1, 2, 4, 6));
+
+        assertProved();
+    }
+
+    private void decideUpTo(int last) {
+        for (Party party : List.of(one, two)) {
+            for (int height = 1; height <= last; height++) party.witness.settled(result(height), 1);
+        }
+    }
+
+    private void assertProved() {
+        world.pass(ofSeconds(30));
+        assertFalse(one.findings().isEmpty() && two.findings().isEmpty(), UNPROVED);
+    }
+}

@@ -1,0 +1,185 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.message.ConsensusMessage.Committed;
+import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.roster.Parameter;
+import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.KnownBug;
+import meridian.testkit.adversary.Equivocator;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Costs;
+import meridian.testkit.simulation.search.Overload;
+import org.junit.jupiter.api.Test;
+
+/// The README's known issues in which the ledger stops, or is late to resume.
+class KnownStopsTest {
+    /// A small block takes about a kilobyte.
+    private static final long NANOS_PER_STORED_BYTE = 5000;
+
+    /// The default spacing of snapshots leaves thousands of small blocks to replay. On twelve shared cores, cold
+    /// members
+    /// took about 5 ms for each.
+    @Test
+    @KnownBug("waited 10000 ms")
+    void membersThatShareCoresResumeWithinTenSecondsOfABlackout() {
+        FollowerSettings usual = FollowerSettings.defaults();
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(4)
+                .banks(2)
+                .tuned(tuning -> tuning.with(tuning.follower().withSizes(usual.snapshotWork(), 1, 16 << 10)))
+                .start();
+        var traffic = consortium.startTraffic(100);
+        consortium.runFor(ofSeconds(20));
+        traffic.stop();
+        consortium.members().forEach(Host::cutPower);
+
+        var cold = new Costs(0, 0, 0, 0, 0, NANOS_PER_STORED_BYTE, 0);
+        consortium.members().forEach(member -> member.limitCores(1, cold));
+        consortium.members().forEach(Host::start);
+
+        Plots.assertServes(consortium);
+    }
+
+    @Test
+    @KnownBug("a light load is not served")
+    void aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes() {
+        Overload.withFullWindows(37).play();
+    }
+
+    @Test
+    @KnownBug("takeovers")
+    void aBanksGatewaysDoNotDeposeEachOtherOnStarvedHosts() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
+        var _ = consortium.bank(0).addSpare();
+        List<SimGateway> gateways = consortium.bank(0).gateways();
+        consortium.runFor(ofSeconds(2));
+
+        int before = gateways.stream().mapToInt(SimGateway::takeovers).sum();
+        // Each in turn gets no CPU for a while.
+        for (int turn = 0; turn < 12; turn++) {
+            SimGateway starved = gateways.get(turn % 2);
+            starved.pause();
+            consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1).retryAt(gateways.get(1 - turn % 2));
+            consortium.runFor(ofSeconds(1));
+            starved.resume();
+        }
+
+        int takeovers = gateways.stream().mapToInt(SimGateway::takeovers).sum() - before;
+        assertTrue(takeovers <= 2, () -> takeovers + " takeovers");
+    }
+
+    /// No design with a certificate of 3f votes has a cure: see the journal.
+    @Test
+    @KnownBug("waited 10000 ms")
+    void aViewOpensThoughItsProposerSignedTwoBranchesAndFOthersAreDown() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        List<SimNode> members = consortium.members();
+        consortium.runFor(ofMillis(250));
+        consortium
+                .network()
+                .drop(sent -> sent.message() instanceof Voted(var vote)
+                        && vote.statement().view() == 1);
+        members.getFirst().corrupt(new Equivocator());
+        var _ = consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
+        consortium.runFor(ofMillis(30));
+        members.get(3).kill();
+
+        Plots.assertServes(consortium);
+    }
+
+    /// No design has a cure: see the journal.
+    @Test
+    @KnownBug("waited 10000 ms")
+    void aQuorumOfTheNewCommitteeResumesAfterAnOutageInsideASwap() {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(7)
+                .standbys(1)
+                .banks(2)
+                .sites(4)
+                .parameter(Parameter.SILENCE_MILLIS, 1000)
+                .start();
+        List<SimNode> members = consortium.members();
+        var endings = new ArrayList<Committed>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Committed it && it.commit().statement().endsEpoch()) endings.add(it);
+        });
+        members.getFirst().kill();
+        consortium.await("the epoch's last block", () -> !endings.isEmpty());
+        consortium.nodes().forEach(Host::cutPower);
+        consortium.runFor(ofSeconds(3));
+
+        members.subList(3, 7).forEach(Host::start);
+        consortium.node("standby-1").start();
+
+        Plots.assertServes(consortium);
+    }
+
+    @Test
+    @KnownBug("its new key, number 13")
+    void aMemberGetsANewKeyHoweverOftenItHasLostItsDisk() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
+        SimNode unlucky = consortium.members().getLast();
+        for (int loss = 1; loss <= 13; loss++) {
+            unlucky.wipe();
+            unlucky.start();
+            consortium.within(ofSeconds(40)).await("its new key, number " + loss, unlucky::isVoting);
+        }
+    }
+
+    @Test
+    @KnownBug("the honest member lost its seat")
+    void liarsCannotEvictAMemberThatOnlyFHonestOnesCannotReach() {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(7)
+                .standbys(1)
+                .banks(1)
+                .parameter(Parameter.SILENCE_MILLIS, 1000)
+                .start();
+        List<SimNode> members = consortium.members();
+        SimNode victim = members.getLast();
+
+        // Two liars complain exactly as they would if they did not hear it either.
+        members.subList(0, 2).forEach(SimNode::distrust);
+        consortium.network().cutOneWay(List.of(victim), members.subList(0, 4));
+        consortium.runFor(ofSeconds(5));
+
+        assertTrue(consortium.members().contains(victim), "the honest member lost its seat");
+    }
+
+    /// No honest node can tell this disk from one that was only switched off.
+    @Test
+    @KnownBug("NO_HONEST_OFFENCE")
+    void anOldDiskWhoseLostVotesReachedOnlyALiarSignsNothingAgainstThem() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
+        List<SimNode> members = consortium.members();
+        SimNode liar = members.get(1);
+        SimNode old = members.getLast();
+        liar.distrust();
+        var cut = consortium.network().drop(sent -> sent.isFrom(old) && !sent.isTo(liar));
+        var late = consortium.network().delay(sent -> sent.isFrom(old) && sent.isTo(liar), ofMillis(300));
+        consortium.runFor(ofMillis(100));
+        var image = old.disk().copy();
+        consortium.runFor(ofSeconds(1));
+        old.kill();
+        liar.kill();
+        cut.end();
+        late.end();
+
+        old.restore(image);
+        old.start();
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(1, old.fences());
+    }
+}
