@@ -1,11 +1,11 @@
-# shellcheck shell=bash
+# shellcheck shell=bash disable=SC2034
 # Sourced from the repository's root by the scripts that remove one piece of code at a time from a copy of the build,
 # and run the test that must then fail. The arguments name the removals wanted, and `status` gathers their verdicts.
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 git ls-files -z | xargs -0 cp --parents -t "$work"
-cd "$work"
+cd "$work" || exit
 mvn -B -q -Dquick test-compile org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath \
   -Dmdep.outputFile=target/classpath >&2
 classes=replica/target/classes
