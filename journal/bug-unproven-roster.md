@@ -10,4 +10,6 @@
 
 **Test.** `UnprovenRosterTest`.
 
-**Cost.** A call that names an unknown bank takes two more round trips, and each `submit` one more call. With no quorum, a gateway that has just started answers 503 for pacs.008 and for banks that joined later.
+**Cost.** A call that names an unknown bank takes two more round trips, and each `submit` one more call. With no quorum, a gateway that has just started answers `PDNG` for pacs.008, and 503 for banks that joined later.
+
+**Wrong guess.** The first fix gave 503 for a pacs.008 with an unknown bank and no quorum. `IsoApiTest` rightly wants `PDNG`.

@@ -51,7 +51,7 @@ public record Cluster(Path dir, ClusterFile file) {
                 throw new CommandFailure(path + " has version " + file.version() + ", and this release reads version "
                         + ClusterFile.VERSION);
             }
-            return new Cluster(dir.toRealPath(), file);
+            return new Cluster(dir.toRealPath(), file.withEach(entry -> OwnTls.located(dir, entry)));
         } catch (JacksonException e) {
             throw new CommandFailure(path + " is damaged: " + e.getOriginalMessage(), e);
         }

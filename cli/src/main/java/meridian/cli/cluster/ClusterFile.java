@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,10 @@ public record ClusterFile(
             return ProcessKind.ofName(name);
         }
 
+        Entry withUrl(String other) {
+            return new Entry(name, bank, host, data, pidFile, other, token);
+        }
+
         Entry withToken(String other) {
             return new Entry(name, bank, host, data, pidFile, url, other);
         }
@@ -100,6 +105,20 @@ public record ClusterFile(
         var rest = nodes.stream().filter(other -> !other.equals(node)).toList();
         return new ClusterFile(
                 version, genesis, accounts, basePort, drill, certificate, thisHost, rest, gateways, spares);
+    }
+
+    ClusterFile withEach(UnaryOperator<Entry> change) {
+        return new ClusterFile(
+                version,
+                genesis,
+                accounts,
+                basePort,
+                drill,
+                certificate,
+                thisHost,
+                nodes.stream().map(change).toList(),
+                gateways.stream().map(change).toList(),
+                spares.stream().map(change).toList());
     }
 
     public ClusterFile onHost(String host) {

@@ -12,6 +12,7 @@ import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.Processes;
 import meridian.gateway.access.Scope;
 import meridian.gateway.iso.SaltFile;
 import meridian.protocol.act.Change;
@@ -94,7 +95,8 @@ final class KeyRotation {
         }
     }
 
-    /// A gateway that is down reads the new key when it starts.
+    /// A gateway that is down reads the new key when it starts. One that runs and does not answer still signs with the
+    /// old.
     private void reloadGateways() throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
             for (Entry gateway : own.gateways()) {
@@ -107,7 +109,9 @@ final class KeyRotation {
                                             RELOAD_TIMEOUT)
                                     .POST(BodyPublishers.noBody()));
                 } catch (ClusterHttp.Unanswered e) {
-                    if (!(e.getCause() instanceof ConnectException)) throw e;
+                    boolean isDown = e.getCause() instanceof ConnectException
+                            && new Processes(cluster).find(gateway).isEmpty();
+                    if (!isDown) throw e;
                 }
             }
         }

@@ -2,6 +2,7 @@ package meridian.gateway.api;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -141,10 +142,10 @@ public final class Api {
             return attempt(endpoint, call);
         } catch (Call.NeedsCurrentRoster _) {
             return call.gateway()
-                    .confirmRoster(ROSTER_TIMEOUT)
-                    .handle((roster, _) -> roster != null)
+                    .confirmRoster(Collections.min(List.of(ROSTER_TIMEOUT, call.readTimeout())))
+                    .handle((roster, _) -> roster == null ? Call.RosterCheck.FAILED : Call.RosterCheck.PASSED)
                     .thenComposeAsync(
-                            isCurrent -> again(endpoint, isCurrent ? call.withCurrentRoster() : call),
+                            check -> again(endpoint, call.after(check)),
                             call.request().thread());
         }
     }

@@ -21,8 +21,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// One request, and who made it.
 ///
-/// @param hasCurrentRoster whether the gateway's roster is known to be no older than the request
-record Call(Caller caller, Request request, Proofs proofs, boolean hasCurrentRoster) {
+
+record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterCheck) {
+    /// Whether the gateway's roster is known to be no older than the request.
+    enum RosterCheck {
+        NOT_MADE,
+        PASSED,
+        FAILED
+    }
+
     /// Ends an attempt at a call that has changed nothing yet. It is made again once the roster is confirmed.
     static final class NeedsCurrentRoster extends RuntimeException {
         private NeedsCurrentRoster() {
@@ -41,16 +48,16 @@ record Call(Caller caller, Request request, Proofs proofs, boolean hasCurrentRos
     static final long MAX_MILLIS = 600_000;
 
     Call(Caller caller, Request request) {
-        this(caller, request, Proofs.of(request), false);
+        this(caller, request, Proofs.of(request), RosterCheck.NOT_MADE);
     }
 
-    Call withCurrentRoster() {
-        return new Call(caller, request, proofs, true);
+    Call after(RosterCheck check) {
+        return new Call(caller, request, proofs, check);
     }
 
     /// Comes before any answer that calls a bank unknown, since it may have joined a moment ago.
     void requireCurrentRoster() {
-        if (!hasCurrentRoster) throw new NeedsCurrentRoster();
+        if (rosterCheck != RosterCheck.PASSED) throw new NeedsCurrentRoster();
     }
 
     Tenant tenant() {

@@ -105,6 +105,23 @@ class RunAgainTest {
         assertFalse(roster().requireBank("B05").mayPay(stolen));
     }
 
+    @Test
+    void aRotationRevokesNothingWhileARunningGatewayHasNotHeardOfIt() throws Exception {
+        Cluster whole = cluster();
+        PublicKey old = roster().requireBank("B03").paymentKeys().getFirst();
+        Path layout = dir.resolve("cluster.json");
+        Files.writeString(
+                layout,
+                Files.readString(layout)
+                        .replace(whole.gateways().getFirst().url(), "http://127.0.0.1:" + (basePort + 30)));
+        try {
+            assertEquals(1, exitCode("bank rotate-key payment --bank B03"));
+        } finally {
+            whole.save();
+        }
+        assertTrue(roster().requireBank("B03").mayPay(old));
+    }
+
     private static void enact(String change) {
         Path file = dir.resolve(change.substring(0, 6) + ".json");
         run("propose " + change + " --out " + file);
