@@ -44,7 +44,7 @@ public final class ClusterHttp implements AutoCloseable {
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(CONNECT_TIMEOUT);
-        client = builder.sslContext(trusting(cluster.certificateFile())).build();
+        client = builder.sslContext(trusting(cluster)).build();
     }
 
     /// A GET, unless the caller makes it something else.
@@ -136,7 +136,8 @@ public final class ClusterHttp implements AutoCloseable {
     }
 
     /// Also without a certificate, since the JDK's own context would spend a tenth of a second on its public roots.
-    private static SSLContext trusting(Optional<Path> certificate) throws IOException {
+    private static SSLContext trusting(Cluster cluster) throws IOException {
+        Optional<Path> certificate = cluster.certificateFile();
         try {
             var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
             anchors.load(null, null);
@@ -148,10 +149,13 @@ public final class ClusterHttp implements AutoCloseable {
             var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(anchors);
             var context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, OwnTls.beside(trust.getTrustManagers(), cluster), null);
             return context;
         } catch (GeneralSecurityException e) {
-            throw new CommandFailure(certificate.orElseThrow() + " is not a certificate: " + Causes.describe(e), e);
+            throw new CommandFailure(
+                    certificate.map(Path::toString).orElse("a tls_certificate") + " is not a certificate: "
+                            + Causes.describe(e),
+                    e);
         }
     }
 

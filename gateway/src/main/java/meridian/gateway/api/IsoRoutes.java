@@ -3,6 +3,7 @@ package meridian.gateway.api;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,8 @@ final class IsoRoutes {
 
     private static CompletionStage<Response> pay(Call call) {
         Document document = Pacs008.read(new ByteArrayInputStream(call.request().body()), Orders.MAX_ELEMENTS);
+        // A BIC can change, so the founding roster will not do for one.
+        boolean wasProven = call.gateway().hasProvenRoster();
         List<Payment> payments = translate(call, document);
         List<Instruction> instructions = payments.stream()
                 .map(payment -> instructionAt(call.gateway().bank(), payment))
@@ -58,6 +61,16 @@ final class IsoRoutes {
             Pacs002.write(body, document.unhandled(), payments, settlements);
             return Response.of(200, XML, body.toByteArray());
         };
+        if (!wasProven
+                || payments.stream()
+                        .map(Payment::instruction)
+                        .anyMatch(each -> each.from() == null || each.to() == null)) {
+            if (call.rosterCheck() == Call.RosterCheck.FAILED) {
+                return CompletableFuture.completedFuture(report.apply(
+                        Collections.nCopies(payments.size(), Settlement.uncertified(Status.PENDING, "unavailable"))));
+            }
+            call.requireCurrentRoster();
+        }
         List<Instruction> foreign = instructions.stream()
                 .filter(each -> each.obstacle() == Obstacle.FOREIGN_ACCOUNT)
                 .toList();
@@ -139,15 +152,9 @@ final class IsoRoutes {
 
     private static List<Payment> translate(Call call, Document document) {
         var genesis = call.gateway().genesis();
-        // A BIC can change, so the founding roster will not do for one.
-        boolean wasProven = call.gateway().hasProvenRoster();
         Directory directory = call.tenant().directory().under(call.gateway().roster());
         var translator = new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
-        List<Payment> payments = translator.translate(document.messages());
-        boolean namesAll =
-                payments.stream().map(Payment::instruction).allMatch(each -> each.from() != null && each.to() != null);
-        if (!namesAll || !wasProven) call.requireCurrentRoster();
-        return payments;
+        return translator.translate(document.messages());
     }
 
     private static CompletionStage<Response> reload(Call call) {
