@@ -61,7 +61,7 @@ class Payers:
                         cents = int(transfer["amount"][2:])
                         self.moved_cents[transfer["from"]] -= cents
                         self.moved_cents[transfer["to"]] += cents
-            transfers = [t for t, status in zip(transfers, statuses) if status in ("pending", "refused", "unanswered")]
+            transfers = [t for t, status in zip(transfers, statuses) if status in ("pending", "refused", "unknown",  "unanswered")]
             if transfers:
                 time.sleep(0.5)
 
@@ -74,7 +74,7 @@ class Payers:
             outcomes = body if reply.status == 200 else [{"status": "refused", "reason": body["error"]}] * len(transfers)
             with self.lock:
                 second = int(time.monotonic() - self.began)
-                self.refusals.update(f"{outcome['reason']} at {second} s" for outcome in outcomes if outcome["status"] == "refused")
+                self.refusals.update(f"{outcome['reason']} at {second} s" for outcome in outcomes if outcome["status"] in ("refused", "unknown"))
             return [outcome["status"] for outcome in outcomes]
         except (OSError, http.client.HTTPException):
             return ["unanswered"] * len(transfers)

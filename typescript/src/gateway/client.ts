@@ -39,14 +39,15 @@ export interface Hold {
 }
 
 const uncertifiedSchema = z.object({
-  status: z.enum(["pending", "refused", "conflict", "invalid"]),
+  status: z.enum(["pending", "refused", "unknown", "conflict", "invalid"]),
   reason: z.string().nullish(),
   message: z.string().nullish(),
 });
 
 /**
  * The gateway's word only, since no certificate exists for these. `refused` means that every attempt of this client at
- * the id was refused.
+ * the id was refused, and that the bank's writer knows it to be unused. `unknown` means that these attempts were
+ * refused by a gateway that cannot tell whether the id has paid.
  */
 export type Uncertified = z.output<typeof uncertifiedSchema>;
 
@@ -69,6 +70,8 @@ export type Told = z.output<typeof toldSchema>;
 
 const failureSchema = z.object({ error: z.string(), message: z.string() });
 
+const asOfSchema = z.object({ as_of: z.bigint() });
+
 /** The gateway's refusal of a call. After a write, send the same ids again. */
 export class GatewayError extends Error {
   override readonly name = "GatewayError";
@@ -84,14 +87,19 @@ export class GatewayError extends Error {
 type Query = Record<string, string>;
 type Reply = { status: number; text: string };
 
-/** An array is answered 200 even by a gateway that is cut off. The other one would share only an overload. */
+const reasonSchema = z.object({ reason: z.string().nullish() });
+
+/** A gateway that is cut off still answers the ids that it knows. The other one would share only an overload. */
 function serves({ status, text }: Reply): boolean {
-  if (status !== 200 || !text.startsWith("[")) return status < 500;
-  const uncertified = z.array(uncertifiedSchema).nonempty().safeParse(parseJson(text)).data;
-  return uncertified?.some(({ reason }) => !UNSERVED.has(reason ?? "")) ?? true;
+  if (status >= 500) return false;
+  if (status !== 202 && !text.startsWith("[")) return true;
+  const outcomes = z.array(reasonSchema).safeParse([parseJson(text)].flat()).data ?? [];
+  return !outcomes.some(({ reason }) => UNSERVED.has(reason ?? ""));
 }
 
 const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_force", "chain_stuck"]);
+
+const higher = (one: bigint, other: bigint) => (one > other ? one : other);
 
 /** Time for the gateway to fetch receipts and answer, after its own timeout. */
 const GRACE_MS = 10_000;
@@ -103,7 +111,7 @@ export class Gateway {
   readonly #floor: Floor;
   readonly #epochs: Epochs;
   readonly #attempts = new Attempts();
-  /** Unproven, and so no floor for other banks. */
+  /** Unproven, so other banks' reads have a quorum confirm their height, and do not wait for this one. */
   #toldHeight = 0n;
 
   constructor(options: GatewayOptions) {
@@ -116,8 +124,7 @@ export class Gateway {
 
   /** The highest certified height that this program's clients of the ledger have seen, at any bank. */
   get height(): bigint {
-    if (this.#toldHeight > this.#floor.height) return this.#toldHeight;
-    return this.#floor.height;
+    return higher(this.#floor.height, this.#floor.told);
   }
 
   /** Sends transfers, which apply in order, and returns an outcome for each, proven by the COMMIT certificate. */
@@ -143,7 +150,7 @@ export class Gateway {
     for (const [position, outcome] of outcomes.entries()) {
       if ("certificate" in outcome) {
         this.#attempts.certified(`${ids[position]}`);
-        if (outcome.height > this.#toldHeight) this.#toldHeight = outcome.height;
+        this.#told(outcome.height);
       } else if (outcome.status !== "pending") this.#attempts.refused(`${ids[position]}`);
     }
     return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
@@ -158,16 +165,22 @@ export class Gateway {
     );
   }
 
-  /** An id with no outcome throws the `GatewayError` `unknown_id`. Only `cancel` proves that it will never pay. */
+  /**
+   * An id with no outcome throws the `GatewayError` `unknown_id`, or `pending` if it is open at the gateway. Only
+   * `cancel` proves that it will never pay.
+   */
   async receipt(id: string): Promise<ProvenReceipt> {
     const path = `transfers/${encodeURIComponent(id)}/receipt`;
-    return this.#proven(id, await this.#call("GET", path, this.#knowing({ min_height: `${this.height}` })));
+    const answer = await this.#call("GET", path, this.#knowing(this.#atFloor()));
+    if (uncertifiedSchema.safeParse(answer).data?.status === "pending")
+      throw new GatewayError("pending", `${id} has no outcome yet`);
+    return this.#proven(id, answer);
   }
 
-  /** The account at a height no lower than any that this client had seen when the call began. */
+  /** The account at a height no lower than any that this program had seen when the call began. */
   async balance(account: string): Promise<Balance & { file: string }> {
-    const floor = this.height;
-    const query = this.#knowing({ proof: "true", min_height: `${floor}` });
+    const floor = this.#ownFloor();
+    const query = this.#knowing({ proof: "true", ...this.#atFloor() });
     const answer = await this.#call("GET", `accounts/${encodeURIComponent(account)}`, query);
     const { proof } = shaped(z.object({ proof: z.unknown() }), answer);
     const balance = verifyBalance(proof, this.#options.genesis, this.#epochs);
@@ -178,7 +191,7 @@ export class Gateway {
 
   /** A hold that this bank placed, or that `payerBank` placed in its favour. Money moved only if it is `posted`. */
   async hold(id: string, payerBank = this.#options.bank): Promise<Hold> {
-    const query = { payer_bank: payerBank, min_height: `${this.height}` };
+    const query = { payer_bank: payerBank, ...this.#atFloor() };
     const found = shaped(holdSchema, await this.#call("GET", `holds/${encodeURIComponent(id)}`, query));
     const { state, ended } = found;
     const placed = await this.#receiptAt(found.placed);
@@ -192,7 +205,7 @@ export class Gateway {
   }
 
   async #receiptAt({ height, index }: Position): Promise<ProvenReceipt> {
-    const json = await this.#call("GET", `feed/${height}/${index}/receipt`, this.#knowing({}));
+    const json = await this.#call("GET", `feed/${height}/${index}/receipt`, this.#knowing(this.#atFloor()));
     return this.#accept(verifyReceipt(json, this.#options.genesis, this.#epochs), json);
   }
 
@@ -203,7 +216,8 @@ export class Gateway {
   }
 
   #ofAllAttempts<T extends ProvenReceipt | Told>(id: string, outcome: T | Uncertified): T | Uncertified {
-    if (outcome.status !== "refused" || !this.#attempts.mayApply(id)) return outcome;
+    if (outcome.status !== "refused" && outcome.status !== "unknown") return outcome;
+    if (!this.#attempts.mayApply(id)) return outcome;
     return { status: "pending", reason: outcome.reason };
   }
 
@@ -213,6 +227,21 @@ export class Gateway {
     check(isOwn, `the receipt is for ${receipt.id} of ${receipt.bank}`);
     this.#attempts.certified(id);
     return this.#accept(receipt, json);
+  }
+
+  #told(height: bigint): void {
+    this.#toldHeight = higher(this.#toldHeight, height);
+    this.#floor.told = higher(this.#floor.told, height);
+  }
+
+  #ownFloor(): bigint {
+    return higher(this.#floor.height, this.#toldHeight);
+  }
+
+  /** A read needs no quorum if its floor is all that the program has seen. */
+  #atFloor(): Query {
+    const floor = this.#ownFloor();
+    return { min_height: `${floor}`, own_floor: `${floor >= this.#floor.told}` };
   }
 
   #saw(height: bigint): void {
@@ -245,6 +274,7 @@ export class Gateway {
       return got;
     }, serves);
     const answer = parseJson(reply.text);
+    this.#told(asOfSchema.safeParse(answer).data?.as_of ?? 0n);
     const failure = failureSchema.safeParse(answer).data;
     if (failure) throw new GatewayError(failure.error, failure.message);
     return answer;

@@ -10,7 +10,7 @@ const applied = (receipt: string) => `[{"status": "applied", "receipt": ${receip
 const refused = `[{"status": "refused", "reason": "no_quorum", "scope": "attempt"}]`;
 
 beforeEach(() => {
-  floorOf(genesis).height = 0n;
+  Object.assign(floorOf(genesis), { height: 0n, told: 0n });
 });
 
 function gatewaySaying(t: TestContext, answers: string[], options: Partial<GatewayOptions> = {}): Gateway {
@@ -102,4 +102,46 @@ test("a height seen at one bank is the floor at every other", async (t) => {
   const fetched = t.mock.method(globalThis, "fetch", async (_: string) => new Response("{}"));
   await assert.rejects(other.balance("B002-1"));
   assert.match(`${fetched.mock.calls[0]?.arguments[0]}`, /min_height=25&/);
+});
+
+test("a height that one bank was only told has a quorum confirm the reads of every other", async (t) => {
+  const told = `[{"status": "applied", "height": 30, "index": 0, "replayed": false, "certificate": "voted"}]`;
+  await gatewaySaying(t, [told]).send([transfer]);
+  const other = new Gateway({ url: "http://other.invalid", token: "token", bank: "B002", genesis, minHeight: 5n });
+  const fetched = t.mock.method(globalThis, "fetch", async (_: string) => new Response("{}"));
+  await assert.rejects(other.balance("B002-1"));
+  assert.match(`${fetched.mock.calls[0]?.arguments[0]}`, /min_height=5&own_floor=false&/);
+  assert.equal(other.height, 30n);
+});
+
+test("the height of any answer is a floor, also that of a 404", async (t) => {
+  const unused = `{"error": "unknown_id", "message": "unused", "as_of": 40}`;
+  const gateway = gatewaySaying(t, [unused, `{"proof": ${vector("valid/balance-held.json")}}`]);
+  await assert.rejects(gateway.receipt(transfer.id), /unknown_id/);
+  await assert.rejects(gateway.balance("B001-1"), /below 40/);
+});
+
+test("a gateway that cannot know an id's fate is not taken to have refused the id", async (t) => {
+  const unknown = `[{"status": "unknown", "reason": "no_quorum", "scope": "attempt"}]`;
+  const gateway = gatewaySaying(t, [applied(vector("valid/transfer.json")), unknown]);
+  await gateway.pay([transfer]);
+  assert.equal((await gateway.pay([transfer]))[0]?.status, "unknown");
+});
+
+test("the receipt of an open id is no false answer", async (t) => {
+  const gateway = gatewaySaying(t, [`{"status": "pending", "reason": null, "as_of": 3}`]);
+  await assert.rejects(gateway.receipt(transfer.id), { name: "GatewayError", code: "pending" });
+});
+
+test("a partly paid array and a cancel go on from a gateway that is cut off", async (t) => {
+  const told = `{"status": "applied", "height": 3, "index": 0, "replayed": true, "certificate": "commit"}`;
+  t.mock.method(globalThis, "fetch", async (url: string) => {
+    const isCut = url.includes("first.invalid");
+    if (!url.includes("cancel")) return new Response(`[${told}, ${isCut ? refused.slice(1, -1) : told}]`);
+    return new Response(`{"status": "pending", "reason": "${isCut ? "not_the_writer" : "timeout"}"}`, { status: 202 });
+  });
+  const options = { url: ["http://first.invalid", "http://second.invalid"], token: "token", bank: "B001", genesis };
+  const outcomes = await new Gateway(options).send([transfer, { ...transfer, id: crypto.randomUUID() }]);
+  assert.equal(outcomes[1]?.status, "applied");
+  assert.deepEqual(await new Gateway(options).cancel(transfer.id), { status: "pending", reason: "timeout" });
 });

@@ -21,7 +21,7 @@ public record Answer(Status status, String reason, long height, int index, boole
 
     /// What this means for an operation of which another attempt may still apply: see [Attempts].
     public Answer besideOpenAttempt() {
-        return status == Status.REFUSED ? uncertified(Status.PENDING, reason) : this;
+        return status.isTurnedAway() ? uncertified(Status.PENDING, reason) : this;
     }
 
     public boolean isApplied() {

@@ -15,12 +15,13 @@ public final class Attempts {
 
     /// Takes one attempt's answer, and returns the [#answer] of all.
     public Answer answered(Answer answer) {
-        if (answer.status() == Status.REFUSED) unrefused--;
+        if (answer.status().isTurnedAway()) unrefused--;
         if (latest.status().isOpen()) latest = answer;
         return answer();
     }
 
-    /// The first final answer. Without one it is `REFUSED` if the operation may be given up, and otherwise `PENDING`.
+    /// The first final answer. Without one it is `REFUSED` or `UNKNOWN` if none of these attempts can apply, and
+    /// otherwise `PENDING`.
     public Answer answer() {
         return unrefused > 0 ? latest.besideOpenAttempt() : latest;
     }

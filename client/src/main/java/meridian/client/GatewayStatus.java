@@ -3,7 +3,7 @@ package meridian.client;
 /// A moment in a gateway's life, for health checks and metrics.
 ///
 /// @param problem why the bank cannot pay through this gateway, or empty if it can: `no_quorum`, `bank_suspended`,
-///     `key_not_in_force`, `chain_stuck`, or the state if that is `opening`, `halted` or `stopped`
+///     `key_not_in_force`, `chain_stuck`, `stalled`, `opening`, `halted` or `stopped`
 /// @param quorum whether a new certificate arrived recently enough to accept writes
 /// @param height the highest certified height seen
 /// @param indexedBatches how much of the bank's chain this gateway knows
@@ -24,5 +24,19 @@ public record GatewayStatus(
         int earlyCertificates) {
     public boolean canPay() {
         return problem.isEmpty();
+    }
+
+    public GatewayStatus withProblem(String other) {
+        return new GatewayStatus(
+                state,
+                other,
+                quorum,
+                epoch,
+                height,
+                indexedBatches,
+                chainBatches,
+                waitingOperations,
+                batchesInFlight,
+                earlyCertificates);
     }
 }

@@ -2,7 +2,7 @@ package meridian.client;
 
 /// The stable reason codes of answers that have no certificate. A decline's come from its outcome.
 public final class Reasons {
-    /// Refused: no new certificate has arrived for too long.
+    /// Refused or unknown: no new certificate has arrived for too long.
     public static final String NO_QUORUM = "no_quorum";
 
     /// Refused, or pending for a retry: too much is waiting already.
@@ -17,7 +17,7 @@ public final class Reasons {
     /// Refused or pending: this gateway's payment key was revoked, or has not been added.
     public static final String KEY_NOT_IN_FORCE = "key_not_in_force";
 
-    /// Pending: the ledger goes on, but for seconds has taken nothing of this bank's.
+    /// The ledger goes on, but for seconds has taken nothing of this bank's, or this gateway's index has not.
     public static final String CHAIN_STUCK = "chain_stuck";
 
     /// Pending: the writer may have the id, and this gateway can neither reach it nor take over.
@@ -31,6 +31,9 @@ public final class Reasons {
 
     /// Conflict: another transfer of the same linked group has an id that was used before.
     public static final String LINKED_ID_REUSED = "linked_id_reused";
+
+    /// Only a problem of a gateway's status: its loop has not run for seconds.
+    public static final String STALLED = "stalled";
 
     private Reasons() {}
 

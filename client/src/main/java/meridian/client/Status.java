@@ -17,12 +17,15 @@ public enum Status {
     CANCELLED,
     /// It may yet apply. Send it again with the same id, or cancel it.
     PENDING,
-    /// This attempt was never signed. Another with the same id may still apply: see [Attempts].
+    /// This attempt was never signed, and the bank's writer knows the id to be unused. A copy that has yet to reach it
+    /// may still apply: see [Attempts].
     REFUSED,
     /// The id was used with other fields. Nothing changed.
     CONFLICT,
     /// Malformed, or not this bank's to ask for. Nothing changed.
-    INVALID;
+    INVALID,
+    /// This attempt was refused and never signed, by a gateway that cannot tell whether an earlier one has paid.
+    UNKNOWN;
 
     private static final Map<String, Status> BY_LABEL =
             Arrays.stream(values()).collect(toUnmodifiableMap(Status::label, status -> status));
@@ -50,7 +53,12 @@ public enum Status {
 
     /// Whether sending the operation again can lead to another answer.
     public boolean isOpen() {
-        return this == PENDING || this == REFUSED;
+        return this == PENDING || isTurnedAway();
+    }
+
+    /// Whether this attempt was never signed.
+    public boolean isTurnedAway() {
+        return this == REFUSED || this == UNKNOWN;
     }
 
     /// The stable spelling in files and APIs.

@@ -88,7 +88,7 @@ class GatewayCallsTest {
     void aHeightSeenAtOneBanksSpareIsTheFloorAtAnotherBank() throws Exception {
         assertEquals(Status.APPLIED, sendAsB01("503 {}", "200 [{'status': 'applied', 'height': 394}]"));
         answers.add("200 {'height': 400}");
-        new BankGateway(cluster, http, "B02").balance("B02-1", 7, false);
+        new BankGateway(cluster, http, "B02").balance("B02-1", 7, false, false);
 
         assertEquals(
                 "/gateway-2/v1/accounts/B02-1?min_height=394",

@@ -17,9 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// operation that causes it is certified.
 final class Admission {
     /// Why new ids are turned away.
-    record Denial(Status status, String reason) {
-        static final Denial NOT_THE_WRITER = new Denial(Status.PENDING, Reasons.NOT_THE_WRITER);
-    }
+    record Denial(Status status, String reason) {}
 
     private static final int IDS_EXPECTED_AT_ONCE = 512;
 
@@ -50,6 +48,14 @@ final class Admission {
     static void admit(
             GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
         new Admission(store, outbox, callers, submission, denial).run();
+    }
+
+    /// Answers the positions whose ids are known, and leaves the rest as they are.
+    static void replay(GatewayStore store, Outbox outbox, Callers callers, Submission submission) {
+        var admission = new Admission(store, outbox, callers, submission, null);
+        for (; admission.cursor.next(); admission.position++) {
+            if (!submission.isAnswered(admission.position)) admission.replay();
+        }
     }
 
     private void run() {
@@ -114,7 +120,10 @@ final class Admission {
 
     /// Takes `count` operations from the cursor on, and leaves it at the last of them.
     private void admitNew(int count, int bytes) {
-        if (denial == null) outbox.makeRoom(count, bytes);
+        if (denial == null) {
+            outbox.makeRoom(count, bytes, untold);
+            submission.enqueued();
+        }
         for (int left = count; ; cursor.next(), position++) {
             if (denial == null) outbox.enqueue(cursor, submission, position);
             else submission.answer(position, denial.status(), denial.reason());

@@ -25,6 +25,8 @@ final class BankChain {
     /// More than a busy gateway signs between two flushes of its index.
     private static final int TAIL_BATCHES = 1024;
 
+    private static final long INDEX_STALLED_NANOS = 3_000_000_000L;
+
     interface Listener {
         /// Whether callers wait until this chain is current.
         boolean isOpening();
@@ -54,7 +56,8 @@ final class BankChain {
     private Marker marker;
     private @Nullable Certificate<Commit> voucher;
     private long knownLength;
-    private long longestHeld;
+    private long indexedNanos;
+    private long indexedHeight;
     private boolean headSeen;
     private ChainHead shownHead = ChainHead.EMPTY;
     private int unindexedOperations;
@@ -110,9 +113,9 @@ final class BankChain {
         return headSeen && knownLength() - length() <= TAIL_BATCHES;
     }
 
-    /// Whether the index has all that this gateway ever had of the chain, and nothing is known to be missing.
-    boolean isIndexed() {
-        return isCurrent() && length() >= longestHeld && unindexedOperations == 0;
+    /// Whether the index has taken nothing for seconds, though operations wait for it.
+    boolean isIndexStalled() {
+        return unindexedOperations > 0 && loop.nanoTime() - indexedNanos > INDEX_STALLED_NANOS;
     }
 
     /// Whether a restart ceremony may have voided some of it.
@@ -123,6 +126,11 @@ final class BankChain {
     /// Whether answers may rest on the index.
     boolean isTrusted() {
         return !isDoubted() && !isClearing;
+    }
+
+    /// The height of the last batch that this process has had indexed. The index has all of every lower height.
+    long indexedHeight() {
+        return indexedHeight;
     }
 
     int unindexedOperations() {
@@ -144,11 +152,14 @@ final class BankChain {
         nextPullNanos = loop.nanoTime();
         // An opening weighs one, so that a long run of them is paced too.
         int weight = Math.max(1, link.batch().count());
+        if (unindexedOperations == 0) indexedNanos = loop.nanoTime();
         unindexedOperations += weight;
         var addition = new GatewayStore.Addition(
                 marker, link.batch().operations(), link.outcomes().codes().array(), result.firstIndex(), own);
         whenStored(environment.store().add(addition), () -> {
             unindexedOperations -= weight;
+            indexedNanos = loop.nanoTime();
+            indexedHeight = result.height();
             indexed.run();
             if (unindexedOperations == 0 || !own) catchUp();
         });
@@ -157,7 +168,7 @@ final class BankChain {
     /// Forgets everything, to index it again from the ledger.
     void clear() {
         generation++;
-        longestHeld = Math.max(longestHeld, length());
+
         pages.forget();
         marker = Marker.START;
         voucher = null;
@@ -166,6 +177,7 @@ final class BankChain {
         shownHead = ChainHead.EMPTY;
         unindexedOperations = 0;
         doubtedBelow = 0;
+        indexedHeight = 0;
         isClearing = true;
         whenStored(environment.store().clear(), () -> isClearing = false);
     }

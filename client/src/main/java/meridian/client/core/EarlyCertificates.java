@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The early certificates on which callers were answered, each until a COMMIT certificate proves its height.
 ///
-/// Members send OUTCOMEs to gateways alone, so this may be the only whole copy. It is stored before anyone is answered,
-/// and a later life takes it up. One that is late is synced and shown to the members, for whom it is a finalization.
+/// Members send OUTCOMEs to gateways alone, so this may be the only whole copy. It is synced before anyone is answered,
+/// and a later life takes it up. One that is late is shown to the members, for whom it is a finalization.
 final class EarlyCertificates {
     private static final long LATE_NANOS = 1_000_000_000;
 
@@ -29,6 +29,9 @@ final class EarlyCertificates {
     private static final int MAX_ASKING = 8;
 
     interface Listener {
+        /// The disk has failed.
+        void failed(Throwable cause);
+
         /// The ledger has the same result, which these proofs are known to be in.
         void confirmed(Anchor anchor, List<BatchProof> proofs);
 
@@ -46,6 +49,10 @@ final class EarlyCertificates {
         final Certificate<Outcome> certificate;
         final long sinceNanos;
         final List<BatchProof> proofs = new ArrayList<>(2);
+        /// The answers that wait for its sync, or null after that.
+        @Nullable
+        List<Runnable> unsynced;
+
         boolean isLate;
         boolean isAsked;
         boolean isContradicted;
@@ -82,14 +89,33 @@ final class EarlyCertificates {
         for (var certificate : store.all()) hold(certificate, loop.nanoTime() - LATE_NANOS);
     }
 
-    /// Takes a valid certificate and a proof that is in it, and says whether callers may be answered from them. They
-    /// may not while the store is full, and then wait for the COMMIT certificate.
-    boolean keep(Certificate<Outcome> certificate, BatchProof proof) {
+    /// Takes a valid certificate and a proof that is in it, and runs `answer` once the certificate is on disk.
+    /// While the store is full or slow, callers are left to the COMMIT certificate.
+    void keep(Certificate<Outcome> certificate, BatchProof proof, Runnable answer) {
         Held held = byHeight.get(certificate.statement().height());
-        if (held == null && store.add(certificate)) held = hold(certificate, loop.nanoTime());
-        if (held == null || !held.commit().equals(certificate.statement().commit())) return false;
+        if (held == null) held = store(certificate);
+        if (held == null || !held.commit().equals(certificate.statement().commit()) || held.proofs.contains(proof))
+            return;
         held.proofs.add(proof);
-        return true;
+        if (held.unsynced == null) answer.run();
+        else held.unsynced.add(answer);
+    }
+
+    private @Nullable Held store(Certificate<Outcome> certificate) {
+        var synced = store.add(certificate);
+        if (synced == null) return null;
+        Held held = hold(certificate, loop.nanoTime());
+        var answers = new ArrayList<Runnable>(2);
+        held.unsynced = answers;
+        var _ = synced.whenComplete((_, failure) -> loop.post(() -> {
+            if (failure != null) {
+                listener.failed(failure);
+            } else if (held.equals(byHeight.get(held.commit().height())) && !held.isContradicted) {
+                held.unsynced = null;
+                answers.forEach(Runnable::run);
+            }
+        }));
+        return held;
     }
 
     int count() {
@@ -117,16 +143,15 @@ final class EarlyCertificates {
 
     void tick() {
         long now = loop.nanoTime();
-        boolean mustSync = false;
+
         for (Held held : List.copyOf(byHeight.values())) {
             if (now - held.sinceNanos < ASK_AFTER_NANOS) continue;
             if (!held.isLate && now - held.sinceNanos >= LATE_NANOS) {
-                held.isLate = mustSync = true;
+                held.isLate = true;
                 listener.unsettled(held.certificate);
             }
             if (!held.isContradicted && !held.isAsked) settle(held);
         }
-        if (mustSync) store.sync();
     }
 
     /// Shows the highest that is late, which decides all below it.
@@ -190,7 +215,7 @@ final class EarlyCertificates {
         } else {
             // It stays in the store, for the ceremony.
             held.isContradicted = true;
-            store.sync();
+
             Anchor end = endBelow(held);
             listener.contradicted(held.certificate, end == null ? anchor : end);
         }

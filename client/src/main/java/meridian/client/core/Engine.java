@@ -7,6 +7,7 @@ import java.util.List;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
+import meridian.client.Reasons;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
@@ -31,6 +32,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     /// Every member sends its newest certificate, and one checked in this time is enough to show that there is a
     /// quorum.
     private static final long FRESH_NANOS = 200_000_000;
+
+    private static final long STALE_NANOS = 2_000_000_000L;
 
     final Inbox inbox;
     final Mail mail;
@@ -58,6 +61,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private final Spare spare;
     private final Guests guests;
     private volatile GatewayStatus status;
+    private volatile long measuredNanos;
 
     Engine(Environment environment, Signer signer, GatewayListener listener) {
         this.environment = environment;
@@ -89,7 +93,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     GatewayStatus status() {
-        return status;
+        boolean isStale = loop.nanoTime() - measuredNanos > STALE_NANOS;
+        GatewayStatus last = status;
+        return isStale && last.canPay() ? last.withProblem(Reasons.STALLED) : last;
     }
 
     void start() {
@@ -152,7 +158,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         if (letter == null || letter.restartHeight() != certificates.restartHeight()) return;
         if (letter.kind().isFromWriter()) {
             spare.receive(carrier, letter);
-        } else if (letter.opening().equals(tenure.opening())) {
+        } else if (letter.opening().equals(tenure.opening()) && !tenure.writes().isDisabled()) {
+            // A writer that cannot pay keeps silent, so that its spare takes over.
             spare.calledAsWriter();
             guests.receive(carrier, letter);
         }
@@ -363,15 +370,22 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         if (tenure.chain().isDoubted() && tenure.isLive()) {
             var _ = floor.confirm(loop.nanoTime() + POLL.toNanos()).thenAccept(tenure.chain()::nothingCertifiedAbove);
         }
-        if (!floor.isKnown() && tenure.isLive()) {
-            var _ = floor.confirm(loop.nanoTime() + POLL.toNanos());
-        }
+    }
+
+    private String problem() {
+        String problem = fitness.problem(tenure.state(), tenure.paymentKey());
+        if (!problem.isEmpty()) return problem;
+        if (tenure.seeksWriter()) return spare.problem();
+        // A standby alone can show it certificates.
+        if (!nodes.areHeardWithin(STALE_NANOS) && !fitness.hasJustWoken()) return Reasons.NO_QUORUM;
+        return tenure.writes().isDisabled() ? Reasons.CHAIN_STUCK : "";
     }
 
     private GatewayStatus measure() {
+        measuredNanos = loop.nanoTime();
         return new GatewayStatus(
                 tenure.state(),
-                fitness.problem(tenure.state(), tenure.paymentKey()),
+                problem(),
                 fitness.hasQuorum(),
                 certificates.epochs().epoch(),
                 certificates.height(),

@@ -25,6 +25,9 @@ final class Fitness {
     /// Callers wait through an opening, so a takeover is no problem unless it takes longer.
     private static final long TAKEOVER_NANOS = 1_000_000_000;
 
+    /// The head is asked for twice a second.
+    private static final long LAST_LOOK_NANOS = 1_500_000_000;
+
     private final Loop loop;
     private final int bank;
     private final long quorumTimeoutNanos;
@@ -37,13 +40,14 @@ final class Fitness {
     private long progressNanos;
     private long servedNanos;
     private long chainLength;
+    private final long startedNanos;
 
     Fitness(Environment environment, Certificates certificates) {
         loop = environment.loop();
         bank = environment.bank();
         quorumTimeoutNanos = environment.settings().quorumTimeout().toNanos();
         this.certificates = certificates;
-        ranNanos = tickNanos = progressNanos = loop.nanoTime();
+        startedNanos = ranNanos = tickNanos = progressNanos = loop.nanoTime();
         wokenNanos = lookedNanos = tickNanos - LOOKING_NANOS;
         servedNanos = tickNanos - TAKEOVER_NANOS;
     }
@@ -64,6 +68,17 @@ final class Fitness {
 
     boolean hasQuorum() {
         return certificates.ageNanos() < quorumTimeoutNanos;
+    }
+
+    /// Whether it has run for long enough to expect a new certificate, and has none.
+    boolean lacksQuorum() {
+        return !hasQuorum() && loop.nanoTime() - startedNanos >= quorumTimeoutNanos;
+    }
+
+    /// Whether the bank's head was still being proven when the last certificate came. If not, this gateway was cut off
+    /// for a while, and another may have taken over.
+    boolean hasLookedToTheEnd() {
+        return loop.nanoTime() - lookedNanos - LAST_LOOK_NANOS < certificates.ageNanos();
     }
 
     /// Whether it was frozen until a moment ago, so that what it knows may be old.

@@ -34,7 +34,6 @@ final class Floor {
 
     private static final int MAX_ROUNDS = 32;
     private static final int MAX_WAITING = 65_536;
-    private static final long UNKNOWN = -1;
 
     private record Waiter(long deadlineNanos, CompletableFuture<Long> floor) {}
 
@@ -66,7 +65,7 @@ final class Floor {
     private long lastNumber;
     private long nextPollNanos;
     private boolean pollPlanned;
-    private long ofEarlierLives = UNKNOWN;
+
     private long lastConfirmed;
     private long highestEarly;
     private long highestReturned;
@@ -80,12 +79,12 @@ final class Floor {
         nextPollNanos = loop.nanoTime();
     }
 
-    /// Runs a read that begins now at its floor. A caller who gives `minHeight` knows its bank's, so the members are
-    /// asked only once in a life, for what this gateway returned before.
-    <T> CompletableFuture<T> above(long minHeight, long deadlineNanos, LongFunction<CompletableFuture<T>> read) {
-        var floor = minHeight > 0 && isKnown()
-                ? completedFuture(Math.max(minHeight, ofThisGateway()))
-                : polled(minHeight, deadlineNanos);
+    /// Runs a read that begins now at its floor.
+    ///
+    /// @param isOwn the caller says that it has seen nothing above `minHeight`, so the members need not be asked
+    <T> CompletableFuture<T> above(
+            long minHeight, boolean isOwn, long deadlineNanos, LongFunction<CompletableFuture<T>> read) {
+        var floor = isOwn && minHeight > 0 ? completedFuture(minHeight) : polled(minHeight, deadlineNanos);
         return floor.thenCompose(height -> {
             CompletableFuture<T> result = read.apply(height);
             if (height > Math.max(minHeight, certifiedHeight()))
@@ -95,17 +94,13 @@ final class Floor {
     }
 
     private CompletableFuture<Long> polled(long minHeight, long deadlineNanos) {
-        return confirm(deadlineNanos).thenApply(confirmed -> Math.max(confirmed, Math.max(minHeight, ofThisGateway())));
-    }
-
-    /// Whether any poll of this life has been answered.
-    boolean isKnown() {
-        return ofEarlierLives != UNKNOWN;
+        return confirm(deadlineNanos)
+                .thenApply(confirmed -> Math.max(confirmed, Math.max(minHeight, certifiedHeight())));
     }
 
     /// Whether the ledger is at this height or an honest member has reached it.
     boolean isReached(long height) {
-        return height <= Math.max(lastConfirmed, ofThisGateway());
+        return height <= Math.max(lastConfirmed, certifiedHeight());
     }
 
     /// The highest height that is known to have a certificate of any kind.
@@ -122,11 +117,6 @@ final class Floor {
     void restarted(long lastHeight) {
         highestReturned = Math.min(highestReturned, lastHeight);
         lastConfirmed = Math.min(lastConfirmed, lastHeight);
-        ofEarlierLives = Math.min(ofEarlierLives, lastHeight);
-    }
-
-    boolean holdsEarlyAbove(long height) {
-        return highestEarly > height;
     }
 
     /// The height of the highest early certificate that is held, or 0.
@@ -176,7 +166,9 @@ final class Floor {
         if (waiting == 0) return;
         settle();
         long now = loop.nanoTime();
-        fail(waiter -> waiter.deadlineNanos - now <= 0, "no quorum confirmed the bank's height; pass min_height");
+        fail(
+                waiter -> waiter.deadlineNanos - now <= 0,
+                "no quorum confirmed the bank's height; a caller that knows it passes min_height and own_floor");
         if (waiting > 0 && now - nextPollNanos >= 0) {
             poll();
             nextPollNanos = now + silence.failed();
@@ -200,10 +192,6 @@ final class Floor {
             }
             hopefuls.add(hopeful.at(Math.min(height, hopeful.height), loop.nanoTime()));
         });
-    }
-
-    private long ofThisGateway() {
-        return Math.max(certifiedHeight(), ofEarlierLives);
     }
 
     private void planPoll() {
@@ -238,7 +226,7 @@ final class Floor {
             if (height > Math.max(vouched, certifiedHeight())) return;
             List<Waiter> waiters = rounds.remove().waiters;
             waiting -= waiters.size();
-            ofEarlierLives = isKnown() ? Math.min(ofEarlierLives, height) : height;
+
             lastConfirmed = height;
             silence.reset();
             waiters.forEach(waiter -> waiter.floor.complete(height));

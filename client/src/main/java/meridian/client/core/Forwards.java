@@ -25,7 +25,8 @@ final class Forwards {
 
     private record Wanted(long deadlineNanos, CompletableFuture<@Nullable Lookup> future) {}
 
-    private record Sent(Submission submission, Forwarded.Entry entry) {}
+    /// @param isRepeat an earlier life or writer has had it, which this writer may know nothing of
+    private record Sent(Submission submission, boolean isRepeat) {}
 
     private final Loop loop;
     private final Floor floor;
@@ -96,13 +97,17 @@ final class Forwards {
         sendMore();
     }
 
-    /// Whether the writer may hold an id of this submission that this gateway's index does not.
-    boolean mayBeKnownToWriter(Submission submission) {
-        return submission.isForwarded() || forwarded.mayHaveAnyOf(submission.operations());
+    /// See [Forwarded#recall].
+    void recall(Submission submission) {
+        forwarded.recall(submission);
     }
 
-    void expire(long chainHeight) {
-        forwarded.forgetThrough(chainHeight);
+    void forgetOutcomes() {
+        forwarded.forgetBelow(Long.MAX_VALUE);
+    }
+
+    void expire(long indexedHeight) {
+        forwarded.forgetBelow(indexedHeight);
         unsent.removeIf(Submission::isAnswered);
         long now = loop.nanoTime();
         var late = lookups.values().stream()
@@ -118,7 +123,7 @@ final class Forwards {
             Submission next = unsent.removeFirst();
             if (next.isAnswered()) continue;
             long number = nextNumber++;
-            sent.put(number, new Sent(next, forwarded.add(next.operations())));
+            sent.put(number, new Sent(next, next.mayBeSigned()));
             onTheLine.add(next);
             next.forwarded();
             var operations = new Bytes(next.operations());
@@ -132,18 +137,17 @@ final class Forwards {
         Sent call = sent.remove(submitted.number());
         if (call == null) return;
         Submission submission = call.submission;
-        if (submitted.runs().stream().noneMatch(run -> run.first().status() == Status.PENDING))
-            call.entry.settled(submitted.runs().stream()
-                    .mapToLong(run -> run.first().height())
-                    .max()
-                    .orElse(0));
         onTheLine.remove(submission);
         int position = 0;
+        long highest = 0;
         for (Errand.Run run : submitted.runs()) {
             Answer first = run.first();
+            if (call.isRepeat && first.status() == Status.UNKNOWN) first = first.besideOpenAttempt();
+            highest = Math.max(highest, first.height());
             floor.returned(first.height());
             for (int i = 0; i < run.length(); i++) tell(submission, position++, first, i);
         }
+        if (highest > 0) forwarded.add(submission, highest);
         callers.update(submission);
     }
 

@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 /// Every method may be called from any thread and returns at once. Futures complete on the gateway's loop, so what is
 /// chained to them must be brief and must not block. A write's future never fails: whatever goes wrong is an answer.
 /// A read's fails with [UnavailableException] if nothing could be proven in time. A read holds at `minHeight` or above,
-/// and at or above every height that this gateway has returned. With a `minHeight` of 0 it also holds at or above all
-/// that any other gateway has, which costs a round trip to the members and fails without a quorum.
+/// and at or above every height that any gateway has returned. That costs a round trip to the members and fails without
+/// a quorum: see [#withOwnFloor].
 public final class Gateway implements Receiver {
     /// The most operations in one submission.
     public static final int MAX_SUBMISSION = 100_000;
@@ -58,6 +58,7 @@ public final class Gateway implements Receiver {
     private final Engine engine;
     private final Inbox inbox;
     private final GatewayListener listener;
+    private final boolean hasOwnFloor;
 
     /// Makes a gateway that does nothing until [#start].
     ///
@@ -68,6 +69,22 @@ public final class Gateway implements Receiver {
         loop = environment.loop();
         engine = new Engine(environment, signer, listener);
         inbox = engine.inbox;
+        hasOwnFloor = false;
+    }
+
+    private Gateway(Gateway same) {
+        environment = same.environment;
+        listener = same.listener;
+        loop = same.loop;
+        engine = same.engine;
+        inbox = same.inbox;
+        hasOwnFloor = true;
+    }
+
+    /// The same gateway, for a caller whose `minHeight` is the highest height that it has seen anywhere. Its reads hold
+    /// at that height or above and need no quorum. With a `minHeight` of 0 they are confirmed as usual.
+    public Gateway withOwnFloor() {
+        return hasOwnFloor ? this : new Gateway(this);
     }
 
     public void start() {
@@ -111,7 +128,7 @@ public final class Gateway implements Receiver {
         return call(timeout, deadline -> engine.rosters.await(expected, deadline));
     }
 
-    /// At most a twentieth of a second old.
+    /// Usually under a twentieth of a second old. After two seconds its problem is `stalled`.
     public GatewayStatus status() {
         return engine.status();
     }
@@ -189,8 +206,7 @@ public final class Gateway implements Receiver {
     }
 
     /// The positions of those ids that the bank has used, for the price of one lookup. It covers every certified id,
-    /// but
-    /// an open one only at the writer. They are searched in one turn of the loop, so give a few thousand at most.
+    /// but an open one only at the writer. They are searched in one turn of the loop, so give a few thousand at most.
     public CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, Duration timeout) {
         return read(minHeight, timeout, (floor, deadline) -> engine.reads.usedAmong(ids, floor, deadline));
     }
@@ -320,7 +336,7 @@ public final class Gateway implements Receiver {
     private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
         return deadline -> engine.reads.whileLive(() -> {
             engine.survey.reading();
-            return engine.floor.above(minHeight, deadline, floor -> body.at(floor, deadline));
+            return engine.floor.above(minHeight, hasOwnFloor, deadline, floor -> body.at(floor, deadline));
         });
     }
 

@@ -20,6 +20,8 @@ final class Guests {
 
     /// A spare probes twice a second.
     private static final long GONE_NANOS = 10_000_000_000L;
+    /// A little before a spare that hears no writer answers from its own index.
+    private static final long ALONE_NANOS = 1_100_000_000;
 
     private final Environment environment;
     private final Loop loop;
@@ -38,6 +40,7 @@ final class Guests {
 
     /// Takes a letter to the present life.
     void receive(Peer.Node carrier, Letter letter) {
+        tenure.writes().callers().untold().twinned();
         Guest guest = bySpare.get(letter.spare());
         if (guest == null) {
             if (bySpare.size() >= MAX_GUESTS) return;
@@ -51,6 +54,8 @@ final class Guests {
         long now = loop.nanoTime();
         for (Guest guest : List.copyOf(bySpare.values())) {
             if (now - guest.heardNanos > GONE_NANOS) guest.close();
+            else if (now - guest.heardNanos > ALONE_NANOS)
+                tenure.writes().callers().untold().forget();
         }
     }
 

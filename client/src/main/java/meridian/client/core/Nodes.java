@@ -27,6 +27,9 @@ final class Nodes {
     /// A member that is not connected this long after the last one that was is taken to be down.
     private static final long CONNECTING_NANOS = 300_000_000;
 
+    /// A member sends a writer its newest certificate twice a second.
+    private static final long IN_TOUCH_NANOS = 1_200_000_000;
+
     private static final int TAIL_ATTEMPTS = 4;
 
     /// What one gateway may ask of members that a standby could prove a trip later. Members are busy with payments.
@@ -79,6 +82,7 @@ final class Nodes {
     private final Map<Peer.Node, Long> slowNanos = new HashMap<>();
     private final SequencedSet<Peer.Node> gone = new LinkedHashSet<>();
     private final Set<Peer.Node> everConnected = new HashSet<>();
+    private final Map<Peer.Node, Long> heardNanos = new HashMap<>();
     private final Pool followers;
     private final Pool standbys;
     private final Pool members;
@@ -228,6 +232,22 @@ final class Nodes {
     /// A message outranks any earlier notice of a lost connection, which may have been about the node's former process.
     void heard(Peer.Node peer) {
         gone.remove(peer);
+        heardNanos.put(peer, loop.nanoTime());
+    }
+
+    /// Whether more than f members have been heard lately, so that every quorum has one who would bring its news.
+    boolean areInTouch() {
+        return areHeardWithin(IN_TOUCH_NANOS);
+    }
+
+    boolean areHeardWithin(long nanos) {
+        long now = loop.nanoTime();
+        int heard = 0;
+        for (Peer.Node member : members.peers) {
+            Long last = heardNanos.get(member);
+            if (last != null && now - last < nanos) heard++;
+        }
+        return 3 * heard > members.peers.size();
     }
 
     void disconnected(Peer.Node peer) {

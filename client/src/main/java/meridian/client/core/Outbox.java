@@ -143,12 +143,14 @@ final class Outbox {
     }
 
     /// Sees to it that the next operations share a batch.
-    void makeRoom(int count, int bytes) {
+    void makeRoom(int count, int bytes, Untold untold) {
         Parcel last = queued.peekLast();
         boolean fits = last != null
                 && last.count() + count <= settings.maxBatchOperations()
                 && last.sizeBytes() + bytes <= Limits.BATCH_BYTES;
-        if (!fits) queued.add(new Parcel(bytes, loop.nanoTime()));
+        if (fits) return;
+        queued.add(new Parcel(bytes, loop.nanoTime()));
+        queued.getLast().begunIn(untold);
     }
 
     /// Adds an operation whose id is new, after [#makeRoom].

@@ -28,11 +28,14 @@ final class Parcel {
         final int slot;
         /// The reason of the conflict that they get in place of the outcomes, if any.
         final @Nullable String conflict;
+        /// Whether its call came before the batch was signed, and so before anyone could be told an outcome.
+        final boolean isOriginal;
 
         int length = 1;
 
-        Run(Submission submission, int position, int slot, @Nullable String conflict) {
+        Run(Submission submission, int position, int slot, @Nullable String conflict, boolean isOriginal) {
             this.conflict = conflict;
+            this.isOriginal = isOriginal;
             this.submission = submission;
             this.position = position;
             this.slot = slot;
@@ -60,9 +63,17 @@ final class Parcel {
     /// The slots whose outcomes a caller has been told, until [Untold] keeps that.
     private final BitSet told = new BitSet();
 
+    private @Nullable Untold eras;
+    private long era;
+
     Parcel(int expectedBytes, long begunNanos) {
         operations = new byte[expectedBytes];
         this.begunNanos = begunNanos;
+    }
+
+    void begunIn(Untold untold) {
+        eras = untold;
+        era = untold.era();
     }
 
     long begunNanos() {
@@ -159,9 +170,9 @@ final class Parcel {
     /// Gives a position of a submission the outcome of a slot, once there is a certificate that it takes.
     void await(int slot, Submission submission, int position) {
         if (early != null && submission.takes(earlyBasis)) {
-            tell(early, earlyBasis, slot, submission, position);
+            tell(early, earlyBasis, slot, submission, position, false);
         } else if (!extendLastRun(slot, submission, position, null)) {
-            add(new Run(submission, position, slot, null));
+            add(new Run(submission, position, slot, null, batch == null));
         }
     }
 
@@ -172,7 +183,7 @@ final class Parcel {
 
     /// Gives a position a conflict once this parcel [#isCertifiedFor] it. Until then a takeover could void the parcel.
     void conflictOnceCertified(int slot, Submission submission, int position, String reason) {
-        if (!extendLastRun(slot, submission, position, reason)) add(new Run(submission, position, slot, reason));
+        if (!extendLastRun(slot, submission, position, reason)) add(new Run(submission, position, slot, reason, false));
     }
 
     private void add(Run run) {
@@ -204,7 +215,8 @@ final class Parcel {
         var untold = new BitSet(count);
         untold.set(0, count);
         untold.andNot(told);
-        callers.untold().add(proven.result().height(), proven.result().firstIndex(), untold);
+        if (isOnlyTeller())
+            callers.untold().add(proven.result().height(), proven.result().firstIndex(), untold);
         hand(answered, Basis.COMMIT, callers);
     }
 
@@ -213,7 +225,8 @@ final class Parcel {
         runs.removeIf(run -> run.submission.takes(basis) && due.add(run));
         for (Run run : due) {
             for (int i = 0; i < run.length; i++) {
-                if (run.conflict == null) tell(proven, basis, run.slot + i, run.submission, run.position + i);
+                if (run.conflict == null)
+                    tell(proven, basis, run.slot + i, run.submission, run.position + i, run.isOriginal);
                 else run.submission.answer(run.position + i, Status.CONFLICT, run.conflict);
             }
         }
@@ -221,12 +234,18 @@ final class Parcel {
     }
 
     /// For each slot, the first caller that still waits is told that it is no replay.
-    private void tell(Link proven, Basis basis, int slot, Submission submission, int position) {
+    private void tell(Link proven, Basis basis, int slot, Submission submission, int position, boolean isOriginal) {
         if (submission.isAnswered(position)) return;
+        boolean replayed = told.get(slot) || !(isOriginal || isOnlyTeller());
         int index = proven.result().firstIndex() + slot;
         submission.certify(
-                position, proven.outcomes().get(slot), proven.result().height(), index, told.get(slot), basis);
+                position, proven.outcomes().get(slot), proven.result().height(), index, replayed, basis);
         told.set(slot);
+    }
+
+    /// See [Untold#era].
+    private boolean isOnlyTeller() {
+        return eras == null || eras.era() == era;
     }
 
     private void hand(List<Run> answered, Basis basis, Callers callers) {

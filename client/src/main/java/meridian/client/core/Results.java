@@ -23,10 +23,12 @@ record Results(Tenure tenure, EarlyCertificates early) implements Assembler.List
             Parcel parcel = tenure.outbox().inFlight(proof.result().batch());
             if (parcel == null || parcel.count() == 0 || parcel.hasCertificate()) continue;
             if (!proof.result().isApplied() || !proof.isIn(outcome.commit())) continue;
-            if (!early.keep(certificate, proof)) return;
             var link = new Link(parcel.batch(), proof.result(), proof.outcomes());
-            parcel.certifiedEarly(
-                    link, Basis.of(outcome.grade()), tenure.writes().callers());
+            early.keep(certificate, proof, () -> {
+                if (!parcel.hasCertificate())
+                    parcel.certifiedEarly(
+                            link, Basis.of(outcome.grade()), tenure.writes().callers());
+            });
         }
     }
 

@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import meridian.client.GatewayState;
 import meridian.client.Lookup;
+import meridian.client.Reasons;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
@@ -25,6 +27,9 @@ final class Spare {
     /// Without a quorum nobody can take over, so callers are told once two idle probes have had no reply.
     private static final long UNREACHABLE_NANOS = 1_200_000_000;
 
+    /// Without a quorum's receipts it cannot take over, even if it sees the ledger go on.
+    private static final long UNCARRIED_NANOS = 2_000_000_000L;
+
     private final Environment environment;
     private final Loop loop;
     private final Certificates certificates;
@@ -37,6 +42,9 @@ final class Spare {
     private final Failover failover = new Failover();
     private final Backoff probing = new Backoff(Duration.ofNanos(OVERDUE_NANOS), Duration.ofMillis(500));
     private final Set<Peer.Node> badRoutes = new HashSet<>();
+    /// The members that have passed a probe on since a quorum last had.
+    private final Set<Peer.Node> carriers = new HashSet<>();
+
     private @Nullable Hash opening;
     private long identity;
     private long lineNumber;
@@ -47,6 +55,7 @@ final class Spare {
     private long lastProbe;
     private boolean isRouteOpen;
     private long heardNanos;
+    private long carriedNanos;
     private long nextProbeNanos;
     private long watchedNanos;
     private boolean watching;
@@ -92,14 +101,23 @@ final class Spare {
     /// The tenure's state has changed, or more of the chain is known.
     void review() {
         if (!tenure.isOpening()) failover.settled(loop.nanoTime());
-        Hash last = tenure.chain().lastOpening();
+        Hash last = lastOpening();
         // While this gateway's own opening is under way, the last writer's answers may still come.
         if (tenure.seeksWriter() ? last != null && !last.equals(opening) : !tenure.isOpening()) turnTo(last);
         if (isNeeded()) startWatching();
     }
 
+    /// In an outage no node may be able to prove the head, while the members still carry letters.
+    private @Nullable Hash lastOpening() {
+        Hash proven = tenure.chain().lastOpening();
+        return proven == null && fitness.lacksQuorum()
+                ? tenure.chain().marker().head().opening()
+                : proven;
+    }
+
     void tick() {
-        forwards.expire(tenure.chain().marker().height());
+        forwards.expire(tenure.chain().indexedHeight());
+        if (tenure.isOpening() && isCutOff()) answerWaiting();
         review();
     }
 
@@ -115,6 +133,8 @@ final class Spare {
                 receipt.toWriter(),
                 certificates.epochs().current(),
                 loop.nanoTime());
+        if (nodes.members().contains(from)) carriers.add(from);
+        if (carriers.size() >= certificates.epochs().current().quorum()) carried();
         if (watching) takeOverIfFailed();
     }
 
@@ -135,6 +155,7 @@ final class Spare {
     /// A restart ceremony has been heard of, which ends every writer's life.
     void restarted() {
         turnTo(null);
+        forwards.forgetOutcomes();
     }
 
     void calledAsWriter() {
@@ -142,7 +163,9 @@ final class Spare {
     }
 
     private void heard(Letter letter) {
+        tenure.writes().callers().untold().twinned();
         heardNanos = loop.nanoTime();
+        carried();
         probing.reset();
         if (nextProbeNanos - heardNanos > OVERDUE_NANOS) nextProbeNanos = heardNanos + OVERDUE_NANOS;
         boolean isStalled = letter.kind() == Letter.Kind.STALLED && fitness.hasQuorum();
@@ -153,6 +176,7 @@ final class Spare {
         Hash next = tenure.seeksWriter() ? last : null;
         if (next == null && opening == null) return;
         opening = next;
+        carried();
         identity = environment.random().nextLong();
         lineNumber = 0;
         line = null;
@@ -222,23 +246,38 @@ final class Spare {
         if (isCutOff()) answerWaiting();
     }
 
-    /// A gateway that has not yet seen any certificate may only be starting, so its callers wait.
+    /// Why a call could be paid neither through the writer nor in its place, or empty.
+    String problem() {
+        if (hearsWriter()) return "";
+        if (isUncarried()) return Reasons.NO_QUORUM;
+        return tenure.canTakeOver() ? "" : GatewayState.OPENING.label();
+    }
+
     private boolean isCutOff() {
-        return loop.nanoTime() - heardNanos > UNREACHABLE_NANOS
-                && !tenure.isOpening()
-                && certificates.height() > 0
-                && !fitness.hasQuorum()
-                && !fitness.hasJustWoken();
+        return !hearsWriter() && (fitness.lacksQuorum() || isUncarried()) && !fitness.hasJustWoken();
+    }
+
+    private boolean hearsWriter() {
+        return loop.nanoTime() - heardNanos <= UNREACHABLE_NANOS;
+    }
+
+    private boolean isUncarried() {
+        boolean probes = tenure.seeksWriter() && opening != null && !opening.equals(Hash.ZERO);
+        return probes && loop.nanoTime() - carriedNanos > UNCARRIED_NANOS;
+    }
+
+    private void carried() {
+        carriers.clear();
+        carriedNanos = loop.nanoTime();
     }
 
     private void answerWaiting() {
         tenure.writes().callers().waiting().forEach(this::answerAlone);
     }
 
-    /// An earlier life's early certificate says that it paid ids which the index lacks, but not which.
     private void answerAlone(Submission submission) {
-        boolean hasUnknownIds = floor.holdsEarlyAbove(tenure.chain().marker().height());
-        tenure.writes().answerWithoutWriter(submission, hasUnknownIds || forwards.mayBeKnownToWriter(submission));
+        forwards.recall(submission);
+        tenure.writes().answerWithoutWriter(submission);
     }
 
     private boolean takeOverIfFailed() {

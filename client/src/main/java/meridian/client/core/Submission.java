@@ -37,6 +37,7 @@ final class Submission implements Answers {
     private int unanswered;
     private boolean hasOpenAnswer;
     private boolean isForwarded;
+    private boolean mayBeSigned;
 
     private Submission(
             byte[] operations, int count, @Nullable Turn turn, Await await, long calledNanos, long deadlineNanos) {
@@ -104,7 +105,16 @@ final class Submission implements Answers {
     }
 
     void forwarded() {
-        isForwarded = true;
+        isForwarded = mayBeSigned = true;
+    }
+
+    /// Whether a batch or another gateway has had any of it, in this life or an earlier one.
+    boolean mayBeSigned() {
+        return mayBeSigned;
+    }
+
+    void enqueued() {
+        mayBeSigned = true;
     }
 
     @Nullable
@@ -171,7 +181,11 @@ final class Submission implements Answers {
     }
 
     void leaveRestPending(String reason) {
-        for (int position = 0; position < size(); position++) answer(position, Status.PENDING, reason);
+        answerRest(Status.PENDING, reason);
+    }
+
+    void answerRest(Status status, String reason) {
+        for (int position = 0; position < size(); position++) answer(position, status, reason);
     }
 
     @Override

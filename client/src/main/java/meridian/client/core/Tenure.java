@@ -102,7 +102,7 @@ final class Tenure implements BankChain.Listener {
         this.proven = proven;
         this.listener = listener;
         this.fitness = fitness;
-        writes = new Writes(environment, this, fitness, listener::forward);
+        writes = new Writes(environment, this, nodes, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
@@ -152,6 +152,16 @@ final class Tenure implements BankChain.Listener {
         return sawAnotherWriter;
     }
 
+    /// A gateway that starts first gives the nodes a moment to tell it of any restart ceremony.
+    boolean mayAnswerFromIndex() {
+        return chain.isTrusted() && (certificates.height() > 0 || fitness.lacksQuorum());
+    }
+
+    /// Whether it has all that it needs to follow the chain's last writer.
+    boolean canTakeOver() {
+        return chain.isNearlyCurrent() && !chain.isIndexStalled();
+    }
+
     /// What this gateway knows of an id. The answer is null if that is nothing.
     Lookup find(long idHigh, long idLow, long asOf) {
         long handle = outbox.ids().find(idHigh, idLow);
@@ -160,7 +170,7 @@ final class Tenure implements BankChain.Listener {
             int slot = outbox.ids().slot(handle);
             return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
         }
-        if (!chain.isTrusted()) return new Lookup(null, asOf);
+        if (!mayAnswerFromIndex()) return new Lookup(null, asOf);
         try {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
             if (entry != null)
@@ -189,8 +199,7 @@ final class Tenure implements BankChain.Listener {
 
     /// Takes over from a writer that has failed, and says whether it was ready to.
     boolean succeed(Hash failedOpening) {
-        boolean isReady =
-                chain.isNearlyCurrent() && chain.marker().head().opening().equals(failedOpening);
+        boolean isReady = canTakeOver() && chain.marker().head().opening().equals(failedOpening);
         if (!isReady || nodes.areMembersConnecting() || fitness.barTo(signer.key()) != null) return false;
         if (state != OPENING) enter(OPENING, false);
         open();
@@ -290,6 +299,8 @@ final class Tenure implements BankChain.Listener {
         if (!isLive()) return;
         Parcel parcel = outbox.inFlight(link.batch().hash());
         if (parcel != null) {
+            // Its pushes were missed, and so a takeover may have been.
+            writes.callers().untold().forgetIfTwinned();
             parcel.certified(link, writes.callers());
             land(certificate);
             return;

@@ -5,6 +5,9 @@ import java.util.TreeMap;
 
 /// The certified outcomes that no caller has been told, because theirs had timed out. The next write that names one is
 /// told it as no replay. Only the gateway that signed a batch ever holds these, so no outcome is told so twice.
+///
+/// It forgets them whenever the bank's other gateway may have answered alone, since a caller who has had an outcome
+/// there must not be told later that it is new.
 final class Untold {
     private static final int MAX_BATCHES = 16_384;
 
@@ -16,6 +19,28 @@ final class Untold {
     }
 
     private final TreeMap<Place, BitSet> byFirstPlace = new TreeMap<>();
+    private boolean hasTwin;
+    private long era;
+
+    /// Changes with each [#forget]. An outcome of a batch that was begun in an earlier one may have been told
+    /// elsewhere.
+    long era() {
+        return era;
+    }
+
+    /// Another gateway of the bank has been heard.
+    void twinned() {
+        hasTwin = true;
+    }
+
+    void forgetIfTwinned() {
+        if (hasTwin) forget();
+    }
+
+    void forget() {
+        era++;
+        byFirstPlace.clear();
+    }
 
     /// @param slots positions within the batch that begins at this index
     void add(long height, int firstIndex, BitSet slots) {

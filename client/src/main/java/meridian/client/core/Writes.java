@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
 ///
-/// A refusal says that this attempt was never sent. It also tells the caller that the gateway knows of no other, so one
-/// that has just woken looks first, and one that could not look, or has seen work that it has yet to fetch, says
-/// `pending` in its place.
+/// A write that is turned away was never sent. Only the writer can add that its ids are unused, and only while it would
+/// have heard of a takeover: it then says `refused`. Any other gateway says `unknown` of the ids that it does not know.
 final class Writes {
     /// Beyond those queued: room for a full window, for retries that wait on it, and for what piles up while the
     /// gateway's process is paused and while it then looks.
@@ -34,6 +33,7 @@ final class Writes {
 
     private final Environment environment;
     private final Tenure tenure;
+    private final Nodes nodes;
     private final Fitness fitness;
     private final Consumer<Submission> forward;
     private final Callers callers;
@@ -41,7 +41,8 @@ final class Writes {
     private Turns turns = new Turns();
     private boolean isReleasePlanned;
 
-    Writes(Environment environment, Tenure tenure, Fitness fitness, Consumer<Submission> forward) {
+    Writes(Environment environment, Tenure tenure, Nodes nodes, Fitness fitness, Consumer<Submission> forward) {
+        this.nodes = nodes;
         this.forward = forward;
         this.environment = environment;
         this.tenure = tenure;
@@ -55,8 +56,9 @@ final class Writes {
 
     /// Takes a caller's operations. They are signed at the next [Outbox#flush].
     void submit(Submission submission) {
-        fitness.running();
+        if (fitness.hasJustWoken()) callers.untold().forgetIfTwinned();
         if (tenure.isLive() && isAdmitting()) admit(submission);
+        else if (tenure.isOpening()) replayIndexed(submission);
         int limit = environment.settings().maxQueuedOperations() + (isAdmitting() ? WAITING_BEYOND_QUEUE : 0);
         if (!tenure.isLive()) callers.leavePending(submission, Reasons.STOPPED);
         else if (callers.operations() > limit) callers.leavePending(submission, Reasons.OVERLOADED);
@@ -67,10 +69,12 @@ final class Writes {
     void lifeEnded() {
         turns = new Turns();
         held.clear();
+        callers.untold().forget();
     }
 
     void tick() {
         turns.forgetDepartedCallers();
+        if (!nodes.areInTouch() || fitness.hasJustWoken()) callers.untold().forgetIfTwinned();
         if (!isReleasePlanned) release();
     }
 
@@ -121,7 +125,7 @@ final class Writes {
         if (bar == null || !tenure.isLive()) return;
         for (Submission submission : submissions) {
             boolean knowsEveryId = tenure.state() == WRITING && !tenure.mayBeSuperseded();
-            Denial denial = new Denial(knowsEveryId ? Status.REFUSED : Status.PENDING, bar);
+            Denial denial = new Denial(knowsEveryId ? Status.REFUSED : Status.UNKNOWN, bar);
             turns.takeWaiting().forEach(early -> callers.leavePending(early, bar));
             lookUp(submission, denial);
             callers.leavePending(submission, bar);
@@ -129,12 +133,24 @@ final class Writes {
     }
 
     /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
-    ///
-    /// @param mayBeOpen an id of it may be open or paid, though the index lacks it
-    void answerWithoutWriter(Submission submission, boolean mayBeOpen) {
-        boolean mayRefuse = !mayBeOpen && tenure.chain().isIndexed();
-        lookUp(submission, mayRefuse ? new Denial(Status.REFUSED, Reasons.NO_QUORUM) : Denial.NOT_THE_WRITER);
+    void answerWithoutWriter(Submission submission) {
+        lookUp(submission, new Denial(Status.UNKNOWN, Reasons.NO_QUORUM));
         callers.leavePending(submission, Reasons.NOT_THE_WRITER);
+    }
+
+    /// Whether its index has hung for so long that this gateway cannot pay, and should let another take over.
+    boolean isDisabled() {
+        return tenure.chain().isIndexStalled() && (tenure.state() != WRITING || isFull());
+    }
+
+    /// An opening can take long, and an id that the index has need not wait for it.
+    private void replayIndexed(Submission submission) {
+        if (!tenure.mayAnswerFromIndex()) return;
+        try {
+            Admission.replay(environment.store(), tenure.outbox(), callers, submission);
+        } catch (DamagedIndexException e) {
+            tenure.indexFailed(e);
+        }
     }
 
     private boolean isAdmitting() {
@@ -192,11 +208,9 @@ final class Writes {
 
     /// Says whether the index could be read.
     private boolean lookUp(Submission submission, @Nullable Denial denial) {
-        Denial told = denial == null || fitness.hasLookedFor(submission.calledNanos())
-                ? denial
-                : new Denial(Status.PENDING, denial.reason());
-        if (told != null && !tenure.chain().isTrusted()) {
-            submission.leaveRestPending(told.reason());
+        Denial told = denial == null ? null : denialOf(submission, denial);
+        if (told != null && !tenure.mayAnswerFromIndex()) {
+            submission.answerRest(told.status(), told.reason());
             return true;
         }
         try {
@@ -208,11 +222,22 @@ final class Writes {
         }
     }
 
+    /// Only a writer's opening rules out what an earlier life or another gateway did with this very call.
+    private Denial denialOf(Submission submission, Denial denial) {
+        if (denial.status() == Status.REFUSED && fitness.hasLookedFor(submission.calledNanos())) return denial;
+        if (!submission.mayBeSigned()) return new Denial(Status.UNKNOWN, denial.reason());
+        return new Denial(
+                Status.PENDING, submission.isForwarded() && bar() == null ? Reasons.NOT_THE_WRITER : denial.reason());
+    }
+
     private @Nullable Denial denial() {
         // To sign is always safe, and is the quickest look: if another gateway has taken over, the batch is void.
         if (!isFull() && (fitness.hasQuorum() || fitness.hasJustWoken())) return null;
-        Status status = tenure.mayBeSuperseded() ? Status.PENDING : Status.REFUSED;
-        return new Denial(status, fitness.hasQuorum() ? Reasons.OVERLOADED : Reasons.NO_QUORUM);
+        boolean knowsEveryId =
+                !tenure.mayBeSuperseded() && nodes.areInTouch() && (fitness.hasQuorum() || fitness.hasLookedToTheEnd());
+        Status status = knowsEveryId ? Status.REFUSED : Status.UNKNOWN;
+        if (!fitness.hasQuorum()) return new Denial(status, Reasons.NO_QUORUM);
+        return isDisabled() ? new Denial(Status.UNKNOWN, Reasons.CHAIN_STUCK) : new Denial(status, Reasons.OVERLOADED);
     }
 
     private boolean isFull() {

@@ -145,7 +145,7 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
 
     /// An account with no entry in a day had the balance that its next entry starts from, or else the one it has now.
     private Statement.Content unmoved(AccountId account, Day day, int lineage) {
-        BalanceProof now = await(gateway.balance(account, day.asOf(), patience));
+        BalanceProof now = await(gateway.withOwnFloor().balance(account, day.asOf(), patience));
         AccountState state = now.state()
                 .orElseThrow(() -> new AbsentException("unknown_account", "there is no such account", now.height()));
         Later later = book.use(
@@ -170,5 +170,10 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
 
     private ProvenFeed feed() {
         return new ProvenFeed(gateway, patience);
+    }
+
+    /// The same through its gateway [with the caller's own floor][Gateway#withOwnFloor], or without.
+    public BusinessDays through(Gateway same) {
+        return new BusinessDays(same, book, folder, minHeight, patience);
     }
 }

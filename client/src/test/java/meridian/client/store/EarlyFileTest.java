@@ -1,14 +1,18 @@
 package meridian.client.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
@@ -31,21 +35,20 @@ class EarlyFileTest {
     }
 
     @Test
-    void aCertificateIsInTheFileAtOnceAndUntilItIsRemoved() throws IOException {
+    void aCertificateIsInTheFileUntilItIsRemoved() throws IOException {
         var newest = new Certificate<>(commit(7), SIGNATURES);
-        try (var file = new EarlyFile(folder, Runnable::run)) {
-            assertTrue(file.add(early(9)) && file.add(early(8)) && file.add(early(10)));
+        try (var file = new EarlyFile(folder)) {
+            add(file, 9);
+            add(file, 8);
             file.remove(9);
             file.keepIfNewest(newest);
             file.keepIfNewest(new Certificate<>(commit(6), SIGNATURES));
-            assertEquals(
-                    List.of(
-                            ResultCertificate.of(newest),
-                            ResultCertificate.of(early(8)),
-                            ResultCertificate.of(early(10))),
-                    EarlyFile.read(folder));
+            add(file, 10);
         }
-        try (var file = new EarlyFile(folder, Runnable::run)) {
+        assertEquals(
+                List.of(ResultCertificate.of(newest), ResultCertificate.of(early(8)), ResultCertificate.of(early(10))),
+                EarlyFile.read(folder));
+        try (var file = new EarlyFile(folder)) {
             file.remove(8);
             assertEquals(List.of(early(10)), file.all());
         }
@@ -53,27 +56,56 @@ class EarlyFileTest {
 
     @Test
     void aFullFileRefusesMoreAndLosesNone() throws IOException {
-        try (var file = new EarlyFile(folder, Runnable::run)) {
+        try (var file = new EarlyFile(folder)) {
             int stored = 0;
-            while (file.add(early(stored + 1))) stored++;
+            while (file.add(early(stored + 1)) != null) stored++;
             assertEquals(stored, file.all().size());
             file.remove(1);
-            assertTrue(file.add(early(1000)));
-            assertFalse(file.add(early(1001)));
+        }
+        try (var file = new EarlyFile(folder)) {
+            add(file, 1000);
+            assertNull(file.add(early(1001)));
         }
     }
 
     @Test
     void aSlotThatAPowerLossToreIsEmpty() throws IOException {
-        try (var file = new EarlyFile(folder, Runnable::run)) {
-            assertTrue(file.add(early(8)) && file.add(early(9)));
+        try (var file = new EarlyFile(folder)) {
+            add(file, 8);
+            add(file, 9);
         }
         byte[] bytes = Files.readAllBytes(folder.resolve("early"));
         bytes[5000] ^= 1;
         Files.write(folder.resolve("early"), bytes);
-        try (var file = new EarlyFile(folder, Runnable::run)) {
+        try (var file = new EarlyFile(folder)) {
             assertEquals(List.of(early(9)), file.all());
         }
+    }
+
+    @Test
+    void aFailedWriteIsSeen() throws IOException {
+        var channel = new AtomicReference<FileChannel>();
+        try (var file = new EarlyFile(folder, opened -> channel.updateAndGet(_ -> opened))) {
+            requireNonNull(channel.get()).close();
+            assertThrows(CompletionException.class, () -> add(file, 8));
+        }
+    }
+
+    @Test
+    void aTornWriteOfTheNewestCommitCertificateLeavesTheOneBefore() throws IOException {
+        for (long height = 6; height <= 7; height++) {
+            try (var file = new EarlyFile(folder)) {
+                file.keepIfNewest(new Certificate<>(commit(height), SIGNATURES));
+            }
+        }
+        byte[] bytes = Files.readAllBytes(folder.resolve("early"));
+        bytes[bytes.length - 4500] ^= 1;
+        Files.write(folder.resolve("early"), bytes);
+        assertEquals(commit(6), EarlyFile.read(folder).getFirst().commit());
+    }
+
+    private static void add(EarlyFile file, long height) {
+        requireNonNull(file.add(early(height))).join();
     }
 
     private static Certificate<Outcome> early(long height) {

@@ -17,7 +17,7 @@ final class AccountRoutes {
         api.add(
                 "GET",
                 "/v1/accounts/{account}",
-                Set.of("min_height", "timeout_ms", "proof", Proofs.KNOWN_EPOCH),
+                Set.of("min_height", "own_floor", "timeout_ms", "proof", Proofs.KNOWN_EPOCH),
                 AccountRoutes::balance);
     }
 

@@ -40,7 +40,7 @@ final class DayRoutes {
     private DayRoutes() {}
 
     static void addTo(Api api) {
-        var parameters = Set.of("format", "account", "date", "min_height", "timeout_ms");
+        var parameters = Set.of("format", "account", "date", "min_height", "own_floor", "timeout_ms");
         api.add("GET", "/v1/days/{day}/statement", parameters, DayRoutes::statement);
         api.add("GET", "/v1/days/{day}/positions", Call.READ_PARAMETERS, DayRoutes::positions);
     }
@@ -149,7 +149,7 @@ final class DayRoutes {
     private static CompletionStage<Response> run(Call call, Report report) {
         long day = call.pathNumber("day", 1, Long.MAX_VALUE);
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
-        BusinessDays days = call.tenant().hosted().days(call.minHeight(), patience);
+        BusinessDays days = call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());
         Semaphore share = call.tenant().reports();
         if (!share.tryAcquire())
             throw new HttpError(429, "overloaded", "too many of this bank's reports are under way");

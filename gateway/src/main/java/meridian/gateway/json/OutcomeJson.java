@@ -30,7 +30,7 @@ public final class OutcomeJson {
         json.writeStringProperty(
                 "certificate",
                 answer.basis() == Basis.NONE ? null : answer.basis().label());
-        if (answer.status() == Status.REFUSED) json.writeStringProperty("scope", "attempt");
+        if (answer.status().isTurnedAway()) json.writeStringProperty("scope", "attempt");
     }
 
     /// Adds `message`, which explains the reason to a person.
@@ -75,7 +75,7 @@ public final class OutcomeJson {
         return switch (answer.status()) {
             case APPLIED, DECLINED, CANCELLED -> 200;
             case PENDING -> 202;
-            case REFUSED -> answer.reason().equals(Reasons.OVERLOADED) ? 429 : 503;
+            case REFUSED, UNKNOWN -> answer.reason().equals(Reasons.OVERLOADED) ? 429 : 503;
             case CONFLICT -> 409;
             case INVALID -> 400;
         };

@@ -18,6 +18,9 @@ final class Switchboard {
     private static final long BYTES_PER_SECOND = 16 << 20;
     private static final Duration BURST = Duration.ofMillis(250);
     private static final int LEAST_BYTES = 4 << 10;
+    /// More than the eight sessions that the transport admits of a bank. A writer that was dropped here would seem
+    /// dead.
+    private static final int MAX_PER_BANK = 16;
 
     /// Four times the period at which a gateway subscribes or probes.
     private static final long PRESENT_NANOS = 2_000_000_000L;
@@ -69,7 +72,7 @@ final class Switchboard {
     private Bank heard(Peer.Gateway gateway, boolean isWriter) {
         Bank bank = bankOf(gateway);
         bank.gateways.putLast(gateway, new Presence(clock.getAsLong(), isWriter));
-        if (bank.gateways.size() > Subscribers.MAX_PER_BANK) bank.gateways.pollFirstEntry();
+        if (bank.gateways.size() > MAX_PER_BANK) bank.gateways.pollFirstEntry();
         return bank;
     }
 

@@ -31,8 +31,7 @@ final class BankRecord {
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
-        /// Whether its gateway has died since, and may have forwarded it first.
-        boolean isForgotten;
+        
 
         Attempt(String gateway, BooleanSupplier mustLook, Operation operation) {
             this.gateway = gateway;
@@ -68,13 +67,6 @@ final class BankRecord {
         requireNotGivenUp(operation.id());
     }
 
-    void forgotten(String gateway) {
-        attempts.values().stream()
-                .flatMap(List::stream)
-                .filter(attempt -> attempt.gateway.equals(gateway))
-                .forEach(attempt -> attempt.isForgotten = true);
-    }
-
     void gaveUp(UUID id) {
         givenUp.add(id);
         requireNotGivenUp(id);
@@ -99,7 +91,7 @@ final class BankRecord {
                 countIfFirst(attempt.operation.id(), answer);
             }
             case REFUSED -> refused(attempt);
-            case CONFLICT, INVALID -> attempt.ruledOut = true;
+            case UNKNOWN, CONFLICT, INVALID -> attempt.ruledOut = true;
             case PENDING -> {}
         }
     }
@@ -127,7 +119,7 @@ final class BankRecord {
         List<Attempt> all = attemptsAt(attempt.operation.id());
         all.subList(0, all.indexOf(attempt) + 1).stream()
                 .filter(earlier ->
-                        earlier.gateway.equals(attempt.gateway) && (!earlier.isForgotten || earlier.equals(attempt)))
+                        earlier.gateway.equals(attempt.gateway))
                 .forEach(earlier -> earlier.ruledOut = true);
         Placement placement = placed.get(attempt.operation.id());
         REFUSED_NEVER_APPLIES.require(

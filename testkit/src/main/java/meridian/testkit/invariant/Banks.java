@@ -25,13 +25,12 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
-/// Holds everything that gateways tell their banks against the [Chain]. A gateway is known by its machine's name, so
-/// what it has returned binds its later lives too. It also binds the bank's other gateways, unless a read brings a
-/// floor of its own.
+/// Holds everything that gateways tell their banks against the [Chain]. What one has returned binds all
+/// the bank's gateways, unless a read brings a floor of its own.
 public final class Banks {
     private final Checker checker;
     private final Map<Integer, BankRecord> records = new HashMap<>();
-    private final Map<String, Long> highestReturned = new HashMap<>();
+    
     private final Map<Integer, Long> highestOfBank = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 
@@ -66,7 +65,7 @@ public final class Banks {
             recordOf(bank).answered(attempt, answer, certifiedHeightFor(answer));
             if (await == Await.FIRST && answer.status().isCertified() && !answer.replayed())
                 checker.early().answered(answer.basis());
-            returned(bank, gateway, answer.height());
+            returned(bank, answer.height());
         };
     }
 
@@ -92,12 +91,6 @@ public final class Banks {
                 () -> gateway + " indexes height " + height + ", which has no COMMIT certificate");
     }
 
-    /// One of a bank's several gateways has died. What it forwarded lives on in another, where its next life may not
-    /// see.
-    public void forgot(int bank, String gateway) {
-        recordOf(bank).forgotten(gateway);
-    }
-
     /// A caller who follows the manual drops this id, and may pay under another.
     public void gaveUp(int bank, UUID id) {
         if (isPromised(bank)) recordOf(bank).gaveUp(id);
@@ -108,17 +101,16 @@ public final class Banks {
         return recordOf(bank).hadFirstAnswer(id);
     }
 
-    public Read beginRead(int bank, String gateway, long minHeight) {
-        long floor = minHeight > 0 ? minHeight : Math.max(highestEarly, highestOfBank.getOrDefault(bank, 0L));
-        return new Read(bank, gateway, Math.max(floor, highestReturned.getOrDefault(gateway, 0L)));
+    public Read beginRead(int bank, String gateway, long minHeight, boolean ownFloor) {
+        long seen = ownFloor && minHeight > 0 ? 0 : Math.max(highestEarly, highestOfBank.getOrDefault(bank, 0L));
+        return new Read(bank, gateway, Math.max(minHeight, seen));
     }
 
     void executed(int bank, Placement placement) {
         if (isPromised(bank)) recordOf(bank).executed(placement);
     }
 
-    private void returned(int bank, String gateway, long height) {
-        highestReturned.merge(gateway, height, Math::max);
+    private void returned(int bank, long height) {
         highestOfBank.merge(bank, height, Math::max);
     }
 
@@ -203,7 +195,7 @@ public final class Banks {
             READS_NEVER_GO_BACK.require(
                     height <= Math.max(earlyHeight, checker.certifiedHeight()),
                     () -> gateway + " read at " + height + ", which is not certified");
-            returned(bank, gateway, height);
+            returned(bank, height);
         }
     }
 }

@@ -47,7 +47,7 @@ public final class Deadline {
 
     private static List<Payment> open(List<Payment> payments) {
         return payments.stream()
-                .filter(payment -> payment.status() == Status.PENDING || payment.status() == Status.REFUSED)
+                .filter(payment -> payment.status().isOpen())
                 .toList();
     }
 

@@ -79,7 +79,7 @@ public final class ImpatientCallers {
         }
 
         void answered(Answer answer) {
-            if (attempts.answered(answer).status() == Status.REFUSED)
+            if (attempts.answered(answer).status().isTurnedAway())
                 consortium.checker().banks().gaveUp(bank.index(), transfer.id());
         }
     }

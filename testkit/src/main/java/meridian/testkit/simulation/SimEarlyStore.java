@@ -1,5 +1,7 @@
 package meridian.testkit.simulation;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,6 +21,12 @@ final class SimEarlyStore implements EarlyStore {
     private TreeMap<Long, Certificate<Outcome>> synced = new TreeMap<>();
     private @Nullable Certificate<Commit> newest;
     private @Nullable Certificate<Commit> newestSynced;
+    private Executor syncer = Runnable::run;
+
+    /// @param next the loop of the process that now has the file, on which syncs end
+    void syncOn(Executor next) {
+        syncer = next;
+    }
 
     void losePower() {
         written = new TreeMap<>(synced);
@@ -38,10 +46,10 @@ final class SimEarlyStore implements EarlyStore {
     }
 
     @Override
-    public boolean add(Certificate<Outcome> certificate) {
-        if (written.size() == SLOTS) return false;
+    public @Nullable CompletableFuture<Void> add(Certificate<Outcome> certificate) {
+ if (written.size() == SLOTS) return null;
         written.put(certificate.statement().height(), certificate);
-        return true;
+        return CompletableFuture.runAsync(this::sync, syncer);
     }
 
     @Override
@@ -55,8 +63,7 @@ final class SimEarlyStore implements EarlyStore {
                 || certificate.statement().height() > newest.statement().height()) newest = certificate;
     }
 
-    @Override
-    public void sync() {
+    private void sync() {
         synced = new TreeMap<>(written);
         newestSynced = newest;
     }

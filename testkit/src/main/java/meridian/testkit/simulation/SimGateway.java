@@ -58,7 +58,7 @@ public final class SimGateway extends Host {
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
-    private boolean mayHaveForwarded;
+    
     private int takeovers;
     private long pausedNanos;
     private long wokenNanos = -1;
@@ -145,27 +145,38 @@ public final class SimGateway extends Host {
         super.resume();
     }
 
-    public void damageIndex() {
+    public void hangIndex() {
+ note("has its index hang");
+ if (index != null) index.hang();
+ }
+
+public void damageIndex() {
         note("has its index damaged");
         if (index != null) index.damage();
     }
 
     public CompletableFuture<BalanceProof> balance(AccountId account, long minHeight) {
-        return read(minHeight, gateway -> gateway.balance(account, minHeight, CALL_TIMEOUT), (read, proof) -> {
+        return balance(account, minHeight, false);
+    }
+
+    /// @param ownFloor see [Gateway#withOwnFloor]
+    public CompletableFuture<BalanceProof> balance(AccountId account, long minHeight, boolean ownFloor) {
+        return read(minHeight, ownFloor, gateway -> gateway.balance(account, minHeight, CALL_TIMEOUT), (read, proof) -> {
             proof.verify(world.founding().genesis, world.founding().scheme);
             read.found(account, proof.state(), proof.height());
         });
     }
 
     public CompletableFuture<Lookup> lookup(UUID id, long minHeight) {
-        return read(
-                minHeight,
-                gateway -> gateway.lookup(id, minHeight, CALL_TIMEOUT),
-                (read, found) -> read.found(id, found));
+        return lookup(id, minHeight, false);
+    }
+
+    public CompletableFuture<Lookup> lookup(UUID id, long minHeight, boolean ownFloor) {
+        return read(minHeight, ownFloor, gateway -> gateway.lookup(id, minHeight, CALL_TIMEOUT), (read, found) -> read.found(id, found));
     }
 
     public CompletableFuture<ReceiptLookup> receipt(UUID id) {
-        return read(0, gateway -> gateway.receipt(id, 0, CALL_TIMEOUT), (read, found) -> {
+        return read(0, false, gateway -> gateway.receipt(id, 0, CALL_TIMEOUT), (read, found) -> {
             read.found(id, found.lookup());
             if (found.receipt() == null) return;
             found.receipt().verify(world.founding().genesis, world.founding().scheme);
@@ -174,9 +185,7 @@ public final class SimGateway extends Host {
     }
 
     public CompletableFuture<Feed> feed(long fromHeight) {
-        return read(
-                0,
-                gateway -> gateway.feed(fromHeight, 0, 0, CALL_TIMEOUT),
+        return read(0, false, gateway -> gateway.feed(fromHeight, 0, 0, CALL_TIMEOUT),
                 (read, feed) -> read.found(fromHeight, feed));
     }
 
@@ -239,6 +248,7 @@ public final class SimGateway extends Host {
                         life.loop("index"),
                         height -> world.checker().banks().indexed(name(), height))
                 : index.reopen(life.loop("index"));
+        index.early().syncOn(life.loop("early")::post);
         connections = network;
         var environment = new Environment(
                 founding.genesis,
@@ -252,8 +262,7 @@ public final class SimGateway extends Host {
                 new CurrentConnections(),
                 index,
                 machine.dice().fork());
-        if (mayHaveForwarded) world.checker().banks().forgot(bank, name());
-        mayHaveForwarded = spare;
+        
         keyInUse = keyOnDisk;
         core = new Gateway(environment, founding.keyring.signerOf(keyInUse), listenerFor(life));
         core.start();
@@ -291,7 +300,7 @@ public final class SimGateway extends Host {
             public void stateChanged(GatewayState state) {
                 note("is " + state);
                 if (state == GatewayState.WRITING) takeovers++;
-                mayHaveForwarded |= state == GatewayState.SPARE || state == GatewayState.SUPERSEDED;
+                
             }
 
             @Override
@@ -302,10 +311,10 @@ public final class SimGateway extends Host {
     }
 
     private <T> CompletableFuture<T> read(
-            long minHeight, Function<Gateway, CompletableFuture<T>> request, BiConsumer<Banks.Read, T> check) {
-        Banks.Read read = world.checker().banks().beginRead(bank, name(), minHeight);
+            long minHeight, boolean ownFloor, Function<Gateway, CompletableFuture<T>> request, BiConsumer<Banks.Read, T> check) {
+        Banks.Read read = world.checker().banks().beginRead(bank, name(), minHeight, ownFloor);
         var result = new CompletableFuture<T>();
-        call(request, found -> {
+        call(gateway -> request.apply(ownFloor ? gateway.withOwnFloor() : gateway), found -> {
             if (found == null) {
                 result.completeExceptionally(new UnavailableException("no answer"));
                 return;

@@ -1,5 +1,6 @@
 package meridian.testkit.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -52,6 +53,11 @@ final class SimIndex implements GatewayStore {
         next.damaged = damaged;
         return next;
     }
+
+    /// No later write ends, until the process does.
+    void hang() {
+ idleAtNanos = writer.nanoTime() + Duration.ofDays(1).toNanos();
+ }
 
     /// Makes every lookup fail until the index is cleared.
     void damage() {

@@ -138,10 +138,10 @@ public final class Traffic {
     private void read(SimBank bank, SimGateway gateway) {
         long minHeight = dice.nextBoolean() ? 0 : consortium.height();
         var _ = switch (dice.nextInt(4)) {
-            case 0 -> gateway.lookup(earlier(bank).operation().id(), minHeight);
+            case 0 -> gateway.lookup(earlier(bank).operation().id(), minHeight, minHeight % 2 == 0);
             case 1 -> gateway.receipt(earlier(bank).operation().id());
             case 2 -> gateway.feed(1 + dice.nextLong(consortium.height() + 1));
-            default -> gateway.balance(account(bank), minHeight);
+            default -> gateway.balance(account(bank), minHeight, minHeight % 2 == 0);
         };
     }
 

@@ -172,7 +172,7 @@ class FailoverTest {
     }
 
     @Test
-    void aSpareThatIsCutOffRefusesAllButWhatItKnowsToBeOpenOrPaid() {
+    void aSpareThatIsCutOffTurnsAwayAllButWhatItKnowsToBePaid() {
         Operation old = transfer(1);
         send(spare, old);
         consortium.runFor(ofSeconds(2));
@@ -185,15 +185,14 @@ class FailoverTest {
         consortium.network().isolate(List.of(spare));
         consortium.runFor(ofSeconds(3));
 
-        assertEquals(Answer.uncertified(Status.REFUSED, Reasons.NO_QUORUM), send(spare, transfer(1)));
-        assertEquals(
-                List.of(Status.APPLIED, Status.PENDING, Status.PENDING),
+        assertEquals(Answer.uncertified(Status.UNKNOWN, Reasons.NO_QUORUM), send(spare, transfer(1)));
+ assertEquals(List.of(Status.APPLIED, Status.APPLIED, Status.UNKNOWN),
                 Stream.of(old, unindexed, open)
                         .map(each -> send(spare, each).status())
                         .toList());
     }
 
-    /// The checker excuses all that a spare's earlier life forwarded, although the ledger shows what of it was paid.
+    
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRestartedSpareThatIsCutOffDoesNotRefuseWhatItsLastLifePaid(boolean canFetchTheChain) {
@@ -210,7 +209,7 @@ class FailoverTest {
         consortium.runFor(ofSeconds(3));
 
         assertEquals(
-                canFetchTheChain ? Status.APPLIED : Status.PENDING,
+                canFetchTheChain ? Status.APPLIED : Status.UNKNOWN,
                 send(spare, paid).status());
     }
 

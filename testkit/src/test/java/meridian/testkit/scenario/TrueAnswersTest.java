@@ -143,7 +143,7 @@ class TrueAnswersTest {
     }
 
     @Test
-    void aWokenWriterThatIsFullAndCannotLookLeavesItsFirstCallsPending() {
+    void aWokenWriterThatIsFullAndCannotLookKnowsNoFateForItsFirstCalls() {
         SimGateway spare = bank.addSpare();
         consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
         overload().run();
@@ -153,11 +153,11 @@ class TrueAnswersTest {
         assertTrue(await(spare.submit(paid, null, ofSeconds(3))).isApplied());
         consortium.runFor(ofSeconds(1));
 
-        assertEquals(Status.PENDING, sendAsItWakes(writer, paid).status());
+        assertEquals(Status.UNKNOWN, sendAsItWakes(writer, paid).status());
     }
 
     @Test
-    void aWokenSpareWithNoWriterThatCannotLookLeavesItsFirstCallsPending() {
+    void aWokenSpareWithNoWriterThatCannotLookKnowsNoFateForItsFirstCalls() {
         consortium.network().drop(envelope -> envelope.carries(ClientMessage.Relay.class));
         SimGateway spare = bank.addSpare();
         consortium.runFor(ofSeconds(1));
@@ -166,7 +166,7 @@ class TrueAnswersTest {
         Payment paid = consortium.awaitCertificate(alice.pay(bob, 10));
         consortium.runFor(ofSeconds(3));
 
-        assertEquals(Status.PENDING, sendAsItWakes(spare, paid.operation()).status());
+        assertEquals(Status.UNKNOWN, sendAsItWakes(spare, paid.operation()).status());
     }
 
     @Test
@@ -184,8 +184,7 @@ class TrueAnswersTest {
         consortium.runFor(ofSeconds(3));
 
         assertEquals(
-                Status.PENDING,
-                await(spare.submit(paid.operation(), null, ofSeconds(3))).status());
+                Status.UNKNOWN, await(spare.submit(paid.operation(), null, ofSeconds(3))).status());
     }
 
     @Test
@@ -258,7 +257,7 @@ class TrueAnswersTest {
         assertTrue(unconfirmed.isCompletedExceptionally());
         assertEquals(
                 990,
-                await(writer.balance(alice.id(), paidAt)).state().orElseThrow().balance());
+                await(writer.balance(alice.id(), paidAt, true)).state().orElseThrow().balance());
     }
 
     /// Fills the gateway's window and queue, and returns what empties them.

@@ -93,15 +93,14 @@ final class Answers {
         if (write.call() == Call.SEND) checkOrder(write, known);
     }
 
-    /// Only a changed amount may conflict, and it must. An outcome that was given before is marked as a replay,
-    /// unless another gateway gave it: that one marks it too, so the answer that is no replay may come later.
+    /// Only a changed amount may conflict, and it must. An outcome that was given before is marked as a replay.
     private void checkKind(Event.Write write, Span span) {
-        boolean isKnownTold = write.call() == Call.REPEAT && !sent.hasTwoGateways(write.bank(), write.atMicros());
+        boolean isKnownTold = write.call() == Call.REPEAT;
         boolean isRight = switch (span.status()) {
             case INVALID, UNUSED -> false;
             case CONFLICT -> write.call() == Call.ALTER;
             case APPLIED, DECLINED -> write.call() != Call.ALTER && (!isKnownTold || span.replayed());
-            case CANCELLED, PENDING, REFUSED, FAILED, TIMED_OUT -> true;
+            case CANCELLED, PENDING, REFUSED, UNKNOWN, FAILED, TIMED_OUT -> true;
         };
         findings.require(NOT_REPEATED, isRight, () -> describe(write, span));
     }
@@ -171,18 +170,16 @@ final class Answers {
             case APPLIED, DECLINED, CANCELLED -> answer.height() <= lookup.asOf();
             case UNUSED, PENDING -> place == Place.NONE || Place.height(place) > lookup.asOf();
             case FAILED, TIMED_OUT -> true;
-            case REFUSED, CONFLICT, INVALID -> false;
+            case REFUSED, UNKNOWN, CONFLICT, INVALID -> false;
         };
         findings.require(READS_TRUE, isTrue, () -> lookup + " although it is " + Place.describe(place));
     }
 
-    /// With `min_height` a gateway owes only that and its own earlier answers, and the record does not say whose those
-    /// were if the bank has two.
     private void checkHeight(Event read, int bank, long sentMicros, long minHeight, long height) {
-        boolean ownsFloor = minHeight > 0 && sent.hasTwoGateways(bank, read.atMicros());
-        long floor = Math.max(minHeight, ownsFloor ? 0 : ofBank.get(bank).before(sentMicros));
+        
+        long floor = Math.max(minHeight,  ofBank.get(bank).before(sentMicros));
         LongFunction<String> below = least -> findings.when(read.atMicros()) + " " + read + " after height " + least;
-        if (findings.require(READS_ADVANCE, height >= floor, () -> below.apply(floor)) && minHeight == 0) {
+        if (findings.require(READS_ADVANCE, height >= floor, () -> below.apply(floor)) ) {
             long certified = ofAll.before(sentMicros);
             findings.require(READS_CURRENT, height >= certified, () -> below.apply(certified));
         }

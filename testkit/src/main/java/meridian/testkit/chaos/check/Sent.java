@@ -38,8 +38,11 @@ final class Sent {
             (write.call() == Call.CANCEL ? cancels : transfers).get(bank).set(span.first(), span.end());
             boolean isSecond = write.call() == Call.HEDGE || write.call() == Call.RACE;
             if (write.call() != Call.SEND && write.call() != Call.RETRY && !isSecond) continue;
-            refusedLast.get(bank).set(span.first(), span.end(), span.status() == Status.REFUSED);
-            if (span.status() != Status.REFUSED) notRefused.get(bank).set(span.first(), span.end());
+            // `unknown` says nothing of earlier attempts, so it only adds that this one was not sent.
+            boolean isFirst = write.call() == Call.SEND;
+            if (span.status() != Status.UNKNOWN || isFirst) refusedLast.get(bank).set(span.first(), span.end(), span.status().isTurnedAway());
+            if (span.status() == Status.UNKNOWN && isFirst) overlapped.get(bank).set(span.first(), span.end());
+            if (!span.status().isTurnedAway()) notRefused.get(bank).set(span.first(), span.end());
             if (span.status() == Status.TIMED_OUT || isSecond || hasTwoGateways(bank, write.atMicros())) {
                 overlapped.get(bank).set(span.first(), span.end());
             }
@@ -68,7 +71,7 @@ final class Sent {
         return refused;
     }
 
-    boolean hasTwoGateways(int bank, long micros) {
+    private boolean hasTwoGateways(int bank, long micros) {
         return pairedMicros.getOrDefault(bank, Long.MAX_VALUE) <= micros;
     }
 

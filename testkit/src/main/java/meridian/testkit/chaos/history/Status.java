@@ -9,6 +9,7 @@ public enum Status {
     CANCELLED,
     PENDING,
     REFUSED,
+    UNKNOWN,
     CONFLICT,
     INVALID,
     /// The id is proven unused.
@@ -25,4 +26,9 @@ public enum Status {
     public boolean isCertified() {
         return this == APPLIED || this == DECLINED || this == CANCELLED;
     }
+
+    /// Whether this attempt was never sent.
+    public boolean isTurnedAway() {
+ return this == REFUSED || this == UNKNOWN;
+ }
 }

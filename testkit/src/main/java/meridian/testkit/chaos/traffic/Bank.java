@@ -70,7 +70,7 @@ final class Bank {
     private void settle(Array array, SplittableRandom dice) throws InterruptedException {
         unsettled.incrementAndGet();
         List<Span> answers = teller.send(Call.SEND, array.first(), array.count(), dice);
-        while (answers.stream().anyMatch(span -> isOpen(span) || span.status() == Status.REFUSED)) {
+        while (answers.stream().anyMatch(span -> isOpen(span) || span.status().isTurnedAway())) {
             if (answers.stream().noneMatch(Bank::isOpen) && dice.nextInt(4) > 0) break;
             answers = retry(array, dice);
         }

@@ -184,7 +184,7 @@ final class Script {
 
     private static boolean isOpen(JsonNode outcome) {
         Status status = Status.of(text(outcome, "status"));
-        return status == Status.PENDING || status == Status.REFUSED;
+        return status == Status.PENDING || status.isTurnedAway();
     }
 
     private Account freshAccount() {

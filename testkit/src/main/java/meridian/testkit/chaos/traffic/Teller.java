@@ -71,7 +71,7 @@ record Teller(
         Call copy = isHedged ? Call.HEDGE : Call.RACE;
         List<Span> second = send(way.beside(), recorder.nowMicros(), copy, first, count, isMessage);
         try {
-            return earlier.get().stream().anyMatch(span -> span.status() == Status.REFUSED) ? second : earlier.get();
+            return earlier.get().stream().anyMatch(span -> span.status().isTurnedAway()) ? second : earlier.get();
         } catch (ExecutionException e) {
             throw new IllegalStateException(e);
         }

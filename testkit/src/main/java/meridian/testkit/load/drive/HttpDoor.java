@@ -152,7 +152,7 @@ final class HttpDoor implements Door {
         boolean isServed = answers.stream().anyMatch(HttpDoor::showsService);
         synchronized (this) {
             call.underWay.clear(position);
-            boolean isRefused = !answers.isEmpty() && answers.stream().allMatch(a -> a.status() == Status.REFUSED);
+            boolean isRefused = !answers.isEmpty() && answers.stream().allMatch(a -> a.status().isTurnedAway());
             if (isRefused) call.unrefused--;
             if (position == current && isServed) {
                 servedNanos = System.nanoTime();

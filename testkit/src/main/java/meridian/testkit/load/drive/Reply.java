@@ -45,7 +45,7 @@ public final class Reply {
     /// The answer to the next transfer. Its height and index count only if it is certified.
     public void add(Status status, String reason, long atHeight, int atIndex, Basis restsOn) {
         if (firstSequence + count == endSequence) throw new IllegalStateException("more answers than transfers");
-        int next = status == Status.REFUSED && followsOpenAttempt ? PENDING : codeOf(status, reason);
+        int next = status.isTurnedAway() && followsOpenAttempt ? PENDING : codeOf(status, reason);
         boolean continues =
                 next == code && restsOn == basis && (next < 0 || (atHeight == height && atIndex == firstIndex + count));
         if (count == 0 || !continues) {
@@ -82,7 +82,7 @@ public final class Reply {
             case CANCELLED -> Outcome.CANCELLED.code();
             case DECLINED -> DECLINES.containsKey(reason) ? DECLINES.get(reason).code() : Answers.REJECTED;
             case PENDING -> PENDING;
-            case REFUSED -> Answers.REFUSED;
+            case REFUSED, UNKNOWN -> Answers.REFUSED;
             case CONFLICT, INVALID -> Answers.REJECTED;
         };
     }

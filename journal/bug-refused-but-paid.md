@@ -1,0 +1,26 @@
+# A paid id was `refused`, and a gateway that started in an outage refused nothing
+
+**Found by** the fault run, and a model-run check of a record of requests.
+
+**How it showed.** A cut-off spare or writer said `refused` for an id that its twin had paid, also in `submit`'s rows and after its own lookup had said `applied`.
+A gateway that started without a quorum left every write `pending` until its timeout, even ids that its index had.
+
+**Cause.** One status stood for two facts: this attempt was not sent, and the id is unused. A gateway that knew only the first either claimed both or said `pending`.
+
+**Fix.** The status `unknown` says only the first. It is a 503 at once, like a refusal, and counts as one among a caller's attempts.
+`refused` now comes only from the writer, while it hears more than f members and was still proving its bank's head when the last certificate came.
+Before turning anything away a gateway uses its index in every state, the outcomes that it has forwarded, and its twin, which it now calls by the opening in its index when no node can prove a head.
+A call that an earlier life signed or forwarded stays `pending`.
+
+The TypeScript client also stayed with a cut-off gateway for a partly paid array or a cancel, and threw `Unproven` at the 202 for an open id's receipt. Both are fixed.
+
+**Test.** `UnknownFateTest` and `gateway.test.ts`. The simulator no longer excuses a refusal of what a spare forwarded in an earlier life.
+
+**Cost.** Programs that list the statuses need the new one.
+
+**Not chosen.** `pending` for a gateway that cannot know: it says that the write was taken, and the caller could never give it up. Letting a spare refuse on f+1 members' word:
+the id may still lie in their pools, signed by a writer that has since died.
+
+**What no design can do.** A copy that is still in a socket or at the other gateway can apply after a refusal, since the refusing gateway has never seen it and the caller must be free to
+send a refused id again. Without a quorum nothing can be proven either, so f liars among the members that a writer hears can hide a takeover from it, as can the first second of a cut.
+A lookup does not carry an operation's fields, so a cut-off spare cannot turn one into the outcome of a resend, and says `unknown`.

@@ -1,0 +1,115 @@
+package meridian.testkit.scenario;
+
+import meridian.protocol.vote.Commit;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.Basis;
+import meridian.client.ClientSettings;
+import meridian.client.GatewayState;
+import meridian.client.Reasons;
+import meridian.client.Status;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
+import meridian.protocol.operation.Operation;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.Payment;
+import meridian.testkit.simulation.SimAccount;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+
+/// A read is confirmed by a quorum unless its caller says by name that it has seen nothing higher.
+class OwnFloorTest {
+    private final Consortium consortium = Simulation.withSeed(104).standbys(1).start();
+    private final SimAccount alice = consortium.accountHolding(1000);
+    private final SimAccount bob = consortium.accountHolding(0);
+    private final SimBank bank = alice.bank();
+    private final SimGateway writer = bank.gateway();
+    private final SimGateway spare = bank.addSpare();
+
+    @Test
+    void anOlderLeastHeightDoesNotTakeAReadBelowWhatTheOtherGatewayReturned() {
+        long old = await(spare.balance(alice.id(), 0)).height();
+        consortium.network().isolate(List.of(spare, consortium.voters().getFirst()));
+        assertTrue(send(writer, transfer()).isApplied());
+
+        var stale = spare.balance(alice.id(), old);
+        consortium.await("the read to end", stale::isDone);
+        assertTrue(stale.isCompletedExceptionally());
+    }
+
+    @Test
+    void aGatewayThatStartsInAnOutageServesReadsAtTheCallersFloor() {
+        Operation paid = transfer();
+        long height = send(writer, paid).height();
+        consortium.runFor(ofSeconds(1));
+        consortium.voters().subList(0, 2).forEach(Host::kill);
+        writer.restart();
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(999, await(writer.balance(alice.id(), height, true)).state().orElseThrow().balance());
+        assertTrue(await(writer.lookup(paid.id(), height, true)).asOf() >= height);
+    }
+
+    @Test
+    void anEarlyAnswerWithoutItsCommitsHoldsUpNoReadAtALowerFloor() {
+        answerEarlyAndLoseTheCommits();
+
+        assertEquals(1000, await(writer.balance(alice.id(), 1, true)).state().orElseThrow().balance());
+    }
+
+    @Test
+    @KnownBug("no balance was proven")
+    void theCallerOfAnEarlyAnswerCanReadAtItsHeightWithoutAQuorum() {
+        requireProven(writer.balance(alice.id(), answerEarlyAndLoseTheCommits(), true));
+    }
+
+    @Test
+    @KnownBug("no balance was proven")
+    void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
+        consortium.nodes().stream().filter(node -> !consortium.members().contains(node)).forEach(Host::kill);
+        answerEarlyAndLoseTheCommits();
+
+        requireProven(writer.balance(alice.id(), 1, true));
+    }
+
+    private long answerEarlyAndLoseTheCommits() {
+        consortium.runFor(ofSeconds(1));
+        consortium.network().drop(sent -> !sent.carries(ClientMessage.Reply.class) && sent.message().statements().stream().anyMatch(signed -> signed.statement() instanceof Commit));
+        Answer early = send(writer, transfer());
+        assertTrue(early.basis().isEarly());
+        consortium.runFor(ofMillis(100));
+        consortium.voters().subList(0, 2).forEach(Host::kill);
+        consortium.runFor(ofSeconds(1));
+        return early.height();
+    }
+
+    private void requireProven(CompletableFuture<?> read) {
+        consortium.await("the read to end", read::isDone);
+        assertFalse(read.isCompletedExceptionally(), "no balance was proven");
+    }
+
+    private Answer send(SimGateway gateway, Operation operation) {
+        return await(gateway.submit(operation, null, ofSeconds(5)));
+    }
+
+    private Operation transfer() {
+        return new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 1);
+    }
+
+    private <T> T await(CompletableFuture<T> call) {
+        consortium.await("an answer", call::isDone);
+        return call.join();
+    }
+}
