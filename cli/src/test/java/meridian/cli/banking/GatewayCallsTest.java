@@ -91,7 +91,7 @@ class GatewayCallsTest {
         new BankGateway(cluster, http, "B02").balance("B02-1", 7, false, false);
 
         assertEquals(
-                "/gateway-2/v1/accounts/B02-1?min_height=394",
+                "/gateway-2/v1/accounts/B02-1?min_height=394&own_floor=false",
                 List.copyOf(asked).getLast());
         assertEquals(400, http.floor());
     }
@@ -106,7 +106,7 @@ class GatewayCallsTest {
 
         assertThrows(CommandFailure.class, command::call, "only the refused token at the end stops it");
         assertEquals(
-                "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&min_height=12",
+                "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&min_height=12&own_floor=true",
                 List.copyOf(asked).getLast());
     }
 

@@ -34,7 +34,7 @@ final class Spare {
     private final Loop loop;
     private final Certificates certificates;
     private final Nodes nodes;
-    private final Floor floor;
+
     private final Fitness fitness;
     private final Tenure tenure;
     private final Runnable readHead;
@@ -73,7 +73,7 @@ final class Spare {
         this.loop = environment.loop();
         this.certificates = certificates;
         this.nodes = nodes;
-        this.floor = floor;
+
         this.fitness = fitness;
         this.tenure = tenure;
         this.readHead = readHead;

@@ -149,7 +149,8 @@ final class DayRoutes {
     private static CompletionStage<Response> run(Call call, Report report) {
         long day = call.pathNumber("day", 1, Long.MAX_VALUE);
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
-        BusinessDays days = call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());
+        BusinessDays days =
+                call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());
         Semaphore share = call.tenant().reports();
         if (!share.tryAcquire())
             throw new HttpError(429, "overloaded", "too many of this bank's reports are under way");

@@ -21,7 +21,10 @@ final class FeedRoutes {
     private FeedRoutes() {}
 
     static void addTo(Api api) {
-        api.addCostly("/v1/feed", Set.of("from_height", "from_index", "min_height", "own_floor", "timeout_ms"), FeedRoutes::page);
+        api.addCostly(
+                "/v1/feed",
+                Set.of("from_height", "from_index", "min_height", "own_floor", "timeout_ms"),
+                FeedRoutes::page);
         api.addCostly("/v1/feed/{height}/{index}/receipt", Call.PROOF_PARAMETERS, FeedRoutes::receipt);
     }
 

@@ -30,8 +30,9 @@ final class Outcomes {
 
     private static final String REFUSAL = "this attempt was not sent, but any other with this id may still apply;"
             + " unless every attempt was refused, send it again or cancel the id";
-    private static final String UNKNOWN_FATE = "this attempt was refused and not sent, and this gateway cannot tell whether an earlier one has paid;"
- + " send it again or cancel the id";
+    private static final String UNKNOWN_FATE =
+            "this attempt was refused and not sent, and this gateway cannot tell whether an earlier one has paid;"
+                    + " send it again or cancel the id";
 
     /// Its explanation and its part of the answer, with their copies. The element itself may be two bytes long.
     private static final long BYTES_OF_AN_INVALID_ELEMENT = 1024;
@@ -124,7 +125,8 @@ final class Outcomes {
     }
 
     private CompletionStage<Response> response() {
-        boolean anyRefused = IntStream.range(0, answers.size()).anyMatch(i -> answers.status(i).isTurnedAway());
+        boolean anyRefused = IntStream.range(0, answers.size())
+                .anyMatch(i -> answers.status(i).isTurnedAway());
         return anyRefused
                 ? outcomes().thenApply(all -> all.withHeader("retry-after", RETRY_AFTER_SECONDS))
                 : outcomes();
@@ -156,7 +158,7 @@ final class Outcomes {
         Answer answer = answers.get(order.position());
         OutcomeJson.writeFields(json, order.id(), answer);
         if (answer.status().isTurnedAway() && !orders.isArray())
- json.writeStringProperty("message", answer.status() == Status.REFUSED ? REFUSAL : UNKNOWN_FATE);
+            json.writeStringProperty("message", answer.status() == Status.REFUSED ? REFUSAL : UNKNOWN_FATE);
         if (receipts.isEmpty() || !answer.status().isCertified()) return;
         Receipt receipt = receipts.get(order.position()).join();
         json.writePOJOProperty("receipt", receipt == null ? null : call.toJson(receipt));

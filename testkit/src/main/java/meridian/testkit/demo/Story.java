@@ -92,7 +92,8 @@ final class Story {
         scene("A retry of the first payment gets its first outcome, and pays nothing twice");
         onCluster(true, "pay B01-1 B07-42 1250.00 --id " + id);
         onCluster(true, "balance B01-1");
-        String balance = payersBank.balance("B01-1", 0, false, false).path("balance").asString();
+        String balance =
+                payersBank.balance("B01-1", 0, false, false).path("balance").asString();
         if (!balance.equals("98750.00")) throw new CommandFailure("B01-1 holds " + balance + ", not 98750.00");
     }
 

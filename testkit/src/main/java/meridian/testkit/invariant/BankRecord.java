@@ -31,8 +31,6 @@ final class BankRecord {
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
-        
-
         Attempt(String gateway, BooleanSupplier mustLook, Operation operation) {
             this.gateway = gateway;
             this.mustLook = mustLook;
@@ -118,8 +116,7 @@ final class BankRecord {
     private void refused(Attempt attempt) {
         List<Attempt> all = attemptsAt(attempt.operation.id());
         all.subList(0, all.indexOf(attempt) + 1).stream()
-                .filter(earlier ->
-                        earlier.gateway.equals(attempt.gateway))
+                .filter(earlier -> earlier.gateway.equals(attempt.gateway))
                 .forEach(earlier -> earlier.ruledOut = true);
         Placement placement = placed.get(attempt.operation.id());
         REFUSED_NEVER_APPLIES.require(

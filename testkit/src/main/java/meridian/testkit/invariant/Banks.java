@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Banks {
     private final Checker checker;
     private final Map<Integer, BankRecord> records = new HashMap<>();
-    
+
     private final Map<Integer, Long> highestOfBank = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 

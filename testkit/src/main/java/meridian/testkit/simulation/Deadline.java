@@ -5,7 +5,6 @@ import static meridian.testkit.invariant.Promise.PROGRESS;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import meridian.client.Status;
 import meridian.protocol.committee.Committee;
 
 /// Runs a simulation until something has happened, and fails if that is not by a certain simulated time.
@@ -46,9 +45,7 @@ public final class Deadline {
     }
 
     private static List<Payment> open(List<Payment> payments) {
-        return payments.stream()
-                .filter(payment -> payment.status().isOpen())
-                .toList();
+        return payments.stream().filter(payment -> payment.status().isOpen()).toList();
     }
 
     /// Waits until the present epoch has ended and the next has certified a block.

@@ -1,10 +1,10 @@
 package meridian.testkit.simulation;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import meridian.client.core.EarlyStore;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -47,7 +47,7 @@ final class SimEarlyStore implements EarlyStore {
 
     @Override
     public @Nullable CompletableFuture<Void> add(Certificate<Outcome> certificate) {
- if (written.size() == SLOTS) return null;
+        if (written.size() == SLOTS) return null;
         written.put(certificate.statement().height(), certificate);
         return CompletableFuture.runAsync(this::sync, syncer);
     }

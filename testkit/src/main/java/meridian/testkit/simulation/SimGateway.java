@@ -58,7 +58,7 @@ public final class SimGateway extends Host {
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
-    
+
     private int takeovers;
     private long pausedNanos;
     private long wokenNanos = -1;
@@ -146,11 +146,11 @@ public final class SimGateway extends Host {
     }
 
     public void hangIndex() {
- note("has its index hang");
- if (index != null) index.hang();
- }
+        note("has its index hang");
+        if (index != null) index.hang();
+    }
 
-public void damageIndex() {
+    public void damageIndex() {
         note("has its index damaged");
         if (index != null) index.damage();
     }
@@ -159,12 +159,13 @@ public void damageIndex() {
         return balance(account, minHeight, false);
     }
 
-    /// @param ownFloor see [Gateway#withOwnFloor]
+    /// For `ownFloor`, see [Gateway#withOwnFloor].
     public CompletableFuture<BalanceProof> balance(AccountId account, long minHeight, boolean ownFloor) {
-        return read(minHeight, ownFloor, gateway -> gateway.balance(account, minHeight, CALL_TIMEOUT), (read, proof) -> {
-            proof.verify(world.founding().genesis, world.founding().scheme);
-            read.found(account, proof.state(), proof.height());
-        });
+        return read(
+                minHeight, ownFloor, gateway -> gateway.balance(account, minHeight, CALL_TIMEOUT), (read, proof) -> {
+                    proof.verify(world.founding().genesis, world.founding().scheme);
+                    read.found(account, proof.state(), proof.height());
+                });
     }
 
     public CompletableFuture<Lookup> lookup(UUID id, long minHeight) {
@@ -172,7 +173,11 @@ public void damageIndex() {
     }
 
     public CompletableFuture<Lookup> lookup(UUID id, long minHeight, boolean ownFloor) {
-        return read(minHeight, ownFloor, gateway -> gateway.lookup(id, minHeight, CALL_TIMEOUT), (read, found) -> read.found(id, found));
+        return read(
+                minHeight,
+                ownFloor,
+                gateway -> gateway.lookup(id, minHeight, CALL_TIMEOUT),
+                (read, found) -> read.found(id, found));
     }
 
     public CompletableFuture<ReceiptLookup> receipt(UUID id) {
@@ -185,7 +190,10 @@ public void damageIndex() {
     }
 
     public CompletableFuture<Feed> feed(long fromHeight) {
-        return read(0, false, gateway -> gateway.feed(fromHeight, 0, 0, CALL_TIMEOUT),
+        return read(
+                0,
+                false,
+                gateway -> gateway.feed(fromHeight, 0, 0, CALL_TIMEOUT),
                 (read, feed) -> read.found(fromHeight, feed));
     }
 
@@ -262,7 +270,7 @@ public void damageIndex() {
                 new CurrentConnections(),
                 index,
                 machine.dice().fork());
-        
+
         keyInUse = keyOnDisk;
         core = new Gateway(environment, founding.keyring.signerOf(keyInUse), listenerFor(life));
         core.start();
@@ -300,7 +308,6 @@ public void damageIndex() {
             public void stateChanged(GatewayState state) {
                 note("is " + state);
                 if (state == GatewayState.WRITING) takeovers++;
-                
             }
 
             @Override
@@ -311,7 +318,10 @@ public void damageIndex() {
     }
 
     private <T> CompletableFuture<T> read(
-            long minHeight, boolean ownFloor, Function<Gateway, CompletableFuture<T>> request, BiConsumer<Banks.Read, T> check) {
+            long minHeight,
+            boolean ownFloor,
+            Function<Gateway, CompletableFuture<T>> request,
+            BiConsumer<Banks.Read, T> check) {
         Banks.Read read = world.checker().banks().beginRead(bank, name(), minHeight, ownFloor);
         var result = new CompletableFuture<T>();
         call(gateway -> request.apply(ownFloor ? gateway.withOwnFloor() : gateway), found -> {

@@ -56,8 +56,8 @@ final class SimIndex implements GatewayStore {
 
     /// No later write ends, until the process does.
     void hang() {
- idleAtNanos = writer.nanoTime() + Duration.ofDays(1).toNanos();
- }
+        idleAtNanos = writer.nanoTime() + Duration.ofDays(1).toNanos();
+    }
 
     /// Makes every lookup fail until the index is cleared.
     void damage() {

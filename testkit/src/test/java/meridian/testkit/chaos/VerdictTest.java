@@ -158,11 +158,9 @@ class VerdictTest {
     }
 
     @Test
-    void aReadMayTrailTheOtherGatewayOnlyIfItGivesItsOwnFloor() throws IOException {
+    void aReadWithAMinimumThatTrailsTheOtherGatewayIsFound() throws IOException {
         run.events.add(new Event.SecondGateway(21 * SECOND, 0));
         run.lookUp(23, 15, 19, Span.open(3, 1, Status.UNUSED));
-        assertBreaks();
-        run.readBalance(23, 19, 0);
         assertBreaks(Promise.READS_ADVANCE);
     }
 
@@ -319,7 +317,7 @@ class VerdictTest {
     void anOutcomeThatIsToldAsNewAtBothGatewaysIsFound() throws IOException {
         run.events.add(new Event.SecondGateway(0, 0));
         run.write(2, Call.REPEAT, applied(0, 3, 10));
-        assertBreaks(Promise.NEW_ONCE);
+        assertBreaks(Promise.NEW_ONCE, Promise.NOT_REPEATED);
     }
 
     @Test

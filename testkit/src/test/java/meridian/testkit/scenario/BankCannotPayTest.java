@@ -47,7 +47,7 @@ class BankCannotPayTest {
         bank.gateway().usePaymentKey(consortium.bank(1).gateway().paymentKey());
         bank.gateway().start();
 
-        assertEquals(Answer.uncertified(Status.PENDING, Reasons.KEY_NOT_IN_FORCE), promptly(alice.pay(bob, 1)));
+        assertEquals(Answer.uncertified(Status.UNKNOWN, Reasons.KEY_NOT_IN_FORCE), promptly(alice.pay(bob, 1)));
         consortium.runFor(ofMillis(100));
         assertEquals(Reasons.KEY_NOT_IN_FORCE, problem());
     }

@@ -137,7 +137,7 @@ class EarlyAnswersTest {
 
         Answer again = await(spare.submit(transfer, null, Await.FIRST, ofSeconds(1)));
 
-        assertEquals(Status.PENDING, again.status());
+        assertEquals(Status.UNKNOWN, again.status());
     }
 
     @Test

@@ -186,13 +186,13 @@ class FailoverTest {
         consortium.runFor(ofSeconds(3));
 
         assertEquals(Answer.uncertified(Status.UNKNOWN, Reasons.NO_QUORUM), send(spare, transfer(1)));
- assertEquals(List.of(Status.APPLIED, Status.APPLIED, Status.UNKNOWN),
+        assertEquals(
+                List.of(Status.APPLIED, Status.APPLIED, Status.UNKNOWN),
                 Stream.of(old, unindexed, open)
                         .map(each -> send(spare, each).status())
                         .toList());
     }
 
-    
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRestartedSpareThatIsCutOffDoesNotRefuseWhatItsLastLifePaid(boolean canFetchTheChain) {

@@ -3,25 +3,18 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
-import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.ClientSettings;
 import meridian.client.GatewayState;
 import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
-import meridian.testkit.simulation.Host;
-import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
@@ -30,7 +23,10 @@ import org.junit.jupiter.api.Test;
 
 /// What an answer rests on is on disk first, and a gateway whose disk or loop hangs says so.
 class GatewayDiskTest {
-    private final Consortium consortium = Simulation.withSeed(104).standbys(1).tuned(tuning -> tuning.with(ClientSettings.DEFAULT.withMaxQueuedOperations(3))).start();
+    private final Consortium consortium = Simulation.withSeed(104)
+            .standbys(1)
+            .tuned(tuning -> tuning.with(ClientSettings.DEFAULT.withMaxQueuedOperations(3)))
+            .start();
     private final SimAccount alice = consortium.accountHolding(1000);
     private final SimAccount bob = consortium.accountHolding(0);
     private final SimBank bank = alice.bank();
@@ -43,7 +39,8 @@ class GatewayDiskTest {
         assertTrue(answer.basis().isEarly());
         writer.cutPower();
 
-        assertTrue(writer.storedCertificates().stream().anyMatch(stored -> stored.commit().height() == answer.height()));
+        assertTrue(writer.storedCertificates().stream()
+                .anyMatch(stored -> stored.commit().height() == answer.height()));
     }
 
     @Test
@@ -80,7 +77,11 @@ class GatewayDiskTest {
     void aSpareThatLacksTooMuchToTakeOverIsGreenOnlyWhileItsWriterReplies() {
         spare.wipe();
         for (int i = 0; i < 1100; i++) await(writer.submit(new Operation.Cancel(bank.newId()), null, ofSeconds(5)));
-        consortium.network().drop(sent -> sent.isTo(spare) && sent.message() instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Chain);
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(spare)
+                        && sent.message() instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Chain);
         spare.start();
         consortium.runFor(ofSeconds(2));
         assertTrue(spare.core().status().canPay());

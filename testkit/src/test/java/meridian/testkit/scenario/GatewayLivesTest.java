@@ -122,14 +122,14 @@ class GatewayLivesTest {
     }
 
     @Test
-    void beforeItsOpeningAGatewaySaysPendingAndNeverRefusedOrNotFound() {
+    void beforeItsOpeningAGatewayWithNoQuorumSaysUnknownAndNeverRefusedOrNotFound() {
         consortium.voters().subList(0, 2).forEach(SimNode::kill);
         bank.gateway().restart();
         Payment payment = alice.pay(bob, 10);
         var lookup = bank.gateway().lookup(bank.newId(), 0);
         consortium.await("the answers", () -> payment.isAnswered() && lookup.isDone());
 
-        assertEquals(Status.PENDING, payment.status());
+        assertEquals(Status.UNKNOWN, payment.status());
         assertTrue(lookup.isCompletedExceptionally());
     }
 

@@ -20,7 +20,8 @@ class ManyGatewaysTest {
         for (int round = 0; round < 8; round++) {
             consortium.runFor(ofMillis(300));
             for (SimGateway gateway : bank.gateways())
-                consortium.awaitCertificate(bank.submitAt(gateway, List.of(new Operation.Cancel(bank.newId()))).getFirst());
+                consortium.awaitCertificate(bank.submitAt(gateway, List.of(new Operation.Cancel(bank.newId())))
+                        .getFirst());
         }
 
         assertEquals(1, bank.gateways().stream().mapToInt(SimGateway::takeovers).sum());

@@ -59,7 +59,7 @@ class NearReadsTest {
 
     private void read(long minHeight, int times) {
         var reads = new ArrayList<CompletableFuture<?>>();
-        for (int i = 0; i < times; i++) reads.add(gateway.balance(alice.id(), minHeight));
+        for (int i = 0; i < times; i++) reads.add(gateway.balance(alice.id(), minHeight, true));
         consortium.await("the balances", () -> reads.stream().allMatch(CompletableFuture::isDone));
         reads.forEach(CompletableFuture::join);
         consortium.runFor(ofMillis(50));

@@ -1,6 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.protocol.vote.Commit;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,19 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
-import meridian.client.Await;
-import meridian.client.Basis;
-import meridian.client.ClientSettings;
-import meridian.client.GatewayState;
-import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
-import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.vote.Commit;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
-import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
@@ -58,7 +50,12 @@ class OwnFloorTest {
         writer.restart();
         consortium.runFor(ofSeconds(3));
 
-        assertEquals(999, await(writer.balance(alice.id(), height, true)).state().orElseThrow().balance());
+        assertEquals(
+                999,
+                await(writer.balance(alice.id(), height, true))
+                        .state()
+                        .orElseThrow()
+                        .balance());
         assertTrue(await(writer.lookup(paid.id(), height, true)).asOf() >= height);
     }
 
@@ -66,7 +63,9 @@ class OwnFloorTest {
     void anEarlyAnswerWithoutItsCommitsHoldsUpNoReadAtALowerFloor() {
         answerEarlyAndLoseTheCommits();
 
-        assertEquals(1000, await(writer.balance(alice.id(), 1, true)).state().orElseThrow().balance());
+        assertEquals(
+                1000,
+                await(writer.balance(alice.id(), 1, true)).state().orElseThrow().balance());
     }
 
     @Test
@@ -78,7 +77,9 @@ class OwnFloorTest {
     @Test
     @KnownBug("no balance was proven")
     void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
-        consortium.nodes().stream().filter(node -> !consortium.members().contains(node)).forEach(Host::kill);
+        consortium.nodes().stream()
+                .filter(node -> !consortium.members().contains(node))
+                .forEach(Host::kill);
         answerEarlyAndLoseTheCommits();
 
         requireProven(writer.balance(alice.id(), 1, true));
@@ -86,7 +87,11 @@ class OwnFloorTest {
 
     private long answerEarlyAndLoseTheCommits() {
         consortium.runFor(ofSeconds(1));
-        consortium.network().drop(sent -> !sent.carries(ClientMessage.Reply.class) && sent.message().statements().stream().anyMatch(signed -> signed.statement() instanceof Commit));
+        consortium
+                .network()
+                .drop(sent -> !sent.carries(ClientMessage.Reply.class)
+                        && sent.message().statements().stream()
+                                .anyMatch(signed -> signed.statement() instanceof Commit));
         Answer early = send(writer, transfer());
         assertTrue(early.basis().isEarly());
         consortium.runFor(ofMillis(100));

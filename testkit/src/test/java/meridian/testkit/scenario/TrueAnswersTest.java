@@ -184,7 +184,8 @@ class TrueAnswersTest {
         consortium.runFor(ofSeconds(3));
 
         assertEquals(
-                Status.UNKNOWN, await(spare.submit(paid.operation(), null, ofSeconds(3))).status());
+                Status.UNKNOWN,
+                await(spare.submit(paid.operation(), null, ofSeconds(3))).status());
     }
 
     @Test
@@ -257,7 +258,10 @@ class TrueAnswersTest {
         assertTrue(unconfirmed.isCompletedExceptionally());
         assertEquals(
                 990,
-                await(writer.balance(alice.id(), paidAt, true)).state().orElseThrow().balance());
+                await(writer.balance(alice.id(), paidAt, true))
+                        .state()
+                        .orElseThrow()
+                        .balance());
     }
 
     /// Fills the gateway's window and queue, and returns what empties them.

@@ -3,25 +3,18 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
-import meridian.client.Await;
-import meridian.client.Basis;
-import meridian.client.ClientSettings;
-import meridian.client.GatewayState;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
-import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
@@ -84,7 +77,11 @@ class UnknownFateTest {
     @Test
     void aSpareThatIsCutOffRepeatsAnOutcomeThatItForwarded() {
         consortium.runFor(ofSeconds(1));
-        consortium.network().drop(sent -> sent.isTo(spare) && sent.message() instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Chain);
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(spare)
+                        && sent.message() instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Chain);
         Operation paid = transfer();
         long height = send(spare, paid).height();
         consortium.network().isolate(List.of(spare));
@@ -123,7 +120,8 @@ class UnknownFateTest {
     void anOutcomeThatTheSpareHasGivenIsNotCalledNewAfterASecondTakeover() {
         var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
         Operation late = transfer();
-        assertEquals(Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
+        assertEquals(
+                Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
         slow.end();
         consortium.runFor(ofSeconds(1));
         bank.switchTo(spare);
@@ -138,7 +136,11 @@ class UnknownFateTest {
     void aSpareThatSeesTheLedgerOnlyThroughAStandbyIsRedAndTurnsWritesAway() {
         consortium.runFor(ofSeconds(1));
         var members = consortium.members();
-        consortium.network().drop(sent -> members.stream().anyMatch(member -> (sent.isFrom(member) && sent.isTo(spare)) || (sent.isFrom(spare) && sent.isTo(member))));
+        consortium
+                .network()
+                .drop(sent -> members.stream()
+                        .anyMatch(member -> (sent.isFrom(member) && sent.isTo(spare))
+                                || (sent.isFrom(spare) && sent.isTo(member))));
         consortium.runFor(ofSeconds(4));
 
         assertEquals(Reasons.NO_QUORUM, spare.core().status().problem());

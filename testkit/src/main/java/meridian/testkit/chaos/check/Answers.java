@@ -39,7 +39,7 @@ final class Answers {
     }
 
     private final Plan plan;
-    private final Sent sent;
+
     private final Replay ledger;
     private final Findings findings;
     private final Heights ofAll = new Heights();
@@ -47,9 +47,9 @@ final class Answers {
     private final List<BitSet> toldAsNew;
     private final long[] byBasis = new long[Basis.values().length];
 
-    Answers(Plan plan, Sent sent, Replay ledger, Findings findings) {
+    Answers(Plan plan, Replay ledger, Findings findings) {
         this.plan = plan;
-        this.sent = sent;
+
         this.ledger = ledger;
         this.findings = findings;
         toldAsNew = Stream.generate(BitSet::new).limit(plan.accounts().banks()).toList();
@@ -176,10 +176,10 @@ final class Answers {
     }
 
     private void checkHeight(Event read, int bank, long sentMicros, long minHeight, long height) {
-        
-        long floor = Math.max(minHeight,  ofBank.get(bank).before(sentMicros));
+
+        long floor = Math.max(minHeight, ofBank.get(bank).before(sentMicros));
         LongFunction<String> below = least -> findings.when(read.atMicros()) + " " + read + " after height " + least;
-        if (findings.require(READS_ADVANCE, height >= floor, () -> below.apply(floor)) ) {
+        if (findings.require(READS_ADVANCE, height >= floor, () -> below.apply(floor))) {
             long certified = ofAll.before(sentMicros);
             findings.require(READS_CURRENT, height >= certified, () -> below.apply(certified));
         }

@@ -40,7 +40,10 @@ final class Sent {
             if (write.call() != Call.SEND && write.call() != Call.RETRY && !isSecond) continue;
             // `unknown` says nothing of earlier attempts, so it only adds that this one was not sent.
             boolean isFirst = write.call() == Call.SEND;
-            if (span.status() != Status.UNKNOWN || isFirst) refusedLast.get(bank).set(span.first(), span.end(), span.status().isTurnedAway());
+            if (span.status() != Status.UNKNOWN || isFirst)
+                refusedLast
+                        .get(bank)
+                        .set(span.first(), span.end(), span.status().isTurnedAway());
             if (span.status() == Status.UNKNOWN && isFirst) overlapped.get(bank).set(span.first(), span.end());
             if (!span.status().isTurnedAway()) notRefused.get(bank).set(span.first(), span.end());
             if (span.status() == Status.TIMED_OUT || isSecond || hasTwoGateways(bank, write.atMicros())) {

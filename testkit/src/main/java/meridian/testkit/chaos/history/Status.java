@@ -29,6 +29,6 @@ public enum Status {
 
     /// Whether this attempt was never sent.
     public boolean isTurnedAway() {
- return this == REFUSED || this == UNKNOWN;
- }
+        return this == REFUSED || this == UNKNOWN;
+    }
 }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.testkit.load.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +151,8 @@ final class HttpDoor implements Door {
         boolean isServed = answers.stream().anyMatch(HttpDoor::showsService);
         synchronized (this) {
             call.underWay.clear(position);
-            boolean isRefused = !answers.isEmpty() && answers.stream().allMatch(a -> a.status().isTurnedAway());
+            boolean isRefused = !answers.isEmpty()
+                    && answers.stream().allMatch(a -> a.status().isTurnedAway());
             if (isRefused) call.unrefused--;
             if (position == current && isServed) {
                 servedNanos = System.nanoTime();

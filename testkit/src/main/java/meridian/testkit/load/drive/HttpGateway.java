@@ -100,7 +100,8 @@ final class HttpGateway {
     void read(long account, long minHeight, Door.BalanceListener listener) {
         String path = appendAccount(new StringBuilder("/v1/accounts/"), account)
                 .append("?min_height=")
-                .append(minHeight).append("&own_floor=true")
+                .append(minHeight)
+                .append("&own_floor=true")
                 .toString();
         connections.send(request(HttpMethod.GET, path, ""), response -> {
             if (response == null || response.status().code() != 200) {

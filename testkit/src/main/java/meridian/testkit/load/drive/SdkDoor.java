@@ -64,9 +64,13 @@ final class SdkDoor implements Door {
 
     @Override
     public void read(long account, long minHeight, BalanceListener listener) {
-        var _ = gateway.withOwnFloor().balance(AccountId.ofKey(account), minHeight, TIMEOUT).whenComplete((proof, failure) -> {
-            if (failure != null) listener.failed();
-            else listener.answered(proof.state().map(AccountState::balance).orElse(-1L), proof.height());
-        });
+        var _ = gateway.withOwnFloor()
+                .balance(AccountId.ofKey(account), minHeight, TIMEOUT)
+                .whenComplete((proof, failure) -> {
+                    if (failure != null) listener.failed();
+                    else
+                        listener.answered(
+                                proof.state().map(AccountState::balance).orElse(-1L), proof.height());
+                });
     }
 }
