@@ -33,6 +33,9 @@ public final class BalanceCommand implements Subcommand {
     @Option(names = "--min-height", paramLabel = "H", description = "Accept no answer from below this height.")
     long minHeight;
 
+    @Option(names = "--own-floor", description = "You have seen no height above --min-height, so no quorum is needed.")
+    boolean ownFloor;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
@@ -41,7 +44,7 @@ public final class BalanceCommand implements Subcommand {
         if (proofFile != null) OutputFiles.requireWritable(proofFile);
         try (var http = new ClusterHttp(cluster)) {
             JsonNode answer = new BankGateway(cluster, http, Spellings.bankOf(account))
-                    .balance(account, minHeight, proofFile != null);
+                    .balance(account, minHeight, ownFloor, proofFile != null);
             if (proofFile != null) OutputFiles.write(proofFile, Json.toBytes(Json.child(answer, "proof")));
             String balance = Json.text(answer, "balance") + " " + spellings.currency();
             Terminal.out().println(account + " holds " + balance + " at height " + Json.integer(answer, "height"));

@@ -18,7 +18,6 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.OutcomeJson;
@@ -125,9 +124,12 @@ public final class BankGateway {
     }
 
     /// The `account`, `balance` and `height`, and with `withProof` the file that `verify` checks, as `proof`.
-    public JsonNode balance(String account, long minHeight, boolean withProof) throws InterruptedException {
+    ///
+    /// @param ownFloor the user has seen nothing above `minHeight`, so no quorum need confirm the height
+    public JsonNode balance(String account, long minHeight, boolean ownFloor, boolean withProof)
+            throws InterruptedException {
         http.raiseFloor(minHeight);
-        JsonNode answer = JSON.readTree(get("/v1/accounts/" + account + (withProof ? "?proof=true" : "")));
+        JsonNode answer = JSON.readTree(get("/v1/accounts/" + account + (withProof ? "?proof=true" : ""), ownFloor));
         http.raiseFloor(answer.path("height").asLong(0));
         return answer;
     }
@@ -135,8 +137,14 @@ public final class BankGateway {
     /// The body of any read of the ledger, which holds at the command's [floor][ClusterHttp#floor] or later. A command
     /// that has seen no height yet leaves it to the gateway to confirm the newest.
     public byte[] get(String path) throws InterruptedException {
+        return get(path, true);
+    }
+
+    private byte[] get(String path, boolean ownFloor) throws InterruptedException {
         long floor = http.floor();
-        String atFloor = floor == 0 ? path : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor;
+        String atFloor = floor == 0
+                ? path
+                : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor + "&own_floor=" + ownFloor;
         return addresses
                 .call(gateway -> read(gateway, atFloor), _ -> true, _ -> true)
                 .value()
@@ -176,7 +184,7 @@ public final class BankGateway {
         }
 
         boolean areRefused() {
-            return answers.stream().allMatch(answer -> answer.status() == Status.REFUSED);
+            return answers.stream().allMatch(answer -> answer.status().isTurnedAway());
         }
 
         private static boolean isBusy(String reason) {

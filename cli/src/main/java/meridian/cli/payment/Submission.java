@@ -130,7 +130,7 @@ final class Submission {
 
     /// A refusal speaks only of its own attempt, and an earlier one may yet apply.
     private static Answer soFar(@Nullable Answer earlier, Answer latest) {
-        if (earlier == null || earlier.status() == Status.REFUSED) return latest;
+        if (earlier == null || earlier.status().isTurnedAway()) return latest;
         if (!earlier.status().isOpen()) return earlier;
         return latest.besideOpenAttempt();
     }
@@ -138,7 +138,7 @@ final class Submission {
     /// Goes by the reason, since a refusal behind an open attempt is kept as pending.
     static Duration pauseAfter(int failures, Answer answer) {
         boolean wasTurnedAway =
-                answer.status() == Status.REFUSED || answer.reason().equals(Reasons.OVERLOADED);
+                answer.status().isTurnedAway() || answer.reason().equals(Reasons.OVERLOADED);
         Duration grown = FIRST_PAUSE.multipliedBy(failures);
         return wasTurnedAway || grown.compareTo(LONGEST_PAUSE) > 0 ? LONGEST_PAUSE : grown;
     }

@@ -57,9 +57,15 @@ public final class HoldBook implements AutoCloseable {
     /// @param payerBank the bank that placed the hold, since ids belong to their banks
     /// @throws UnavailableException if the time runs out. What was read is kept, so asking again goes on from there
     public HoldLookup find(int payerBank, UUID id, long minHeight, Duration timeout) throws InterruptedException {
+        return find(gateway, payerBank, id, minHeight, timeout);
+    }
+
+    /// The same through its gateway [with the caller's own floor][Gateway#withOwnFloor], or without.
+    public HoldLookup find(Gateway through, int payerBank, UUID id, long minHeight, Duration timeout)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         // Any balance proof gives a certified height together with the handovers that lead to it.
-        BalanceProof now = await(gateway.balance(new AccountId(gateway.bank(), 0), minHeight, timeout));
+        BalanceProof now = await(through.balance(new AccountId(gateway.bank(), 0), minHeight, timeout));
         int lineage = (int) now.handovers().stream()
                 .filter(Handover.Restarted.class::isInstance)
                 .count();
@@ -99,7 +105,7 @@ public final class HoldBook implements AutoCloseable {
             HoldFate fate = index.find(lineage, payerBank, id, asOf);
             if (missing == 0 || (fate != null && fate.placed().height() > missing)) return fate;
             for (long from = Math.max(read.startOfGap(missing), missing - step + 1); from <= missing; ) {
-                Feed page = await(gateway.feed(from, 0, missing, left(deadlineNanos)));
+                Feed page = await(gateway.withOwnFloor().feed(from, 0, missing, left(deadlineNanos)));
                 long through = Math.min(page.throughHeight(), missing);
                 if (through < from) continue;
                 List<FeedEntry> entries = page.entries().stream()

@@ -85,7 +85,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         writer = new ScheduledThreadPoolExecutor(
                 1,
                 Thread.ofPlatform().name("id-index-" + atStart.bank()).daemon().factory());
-        early = new EarlyFile(folder, writer);
+        lock.upgraded();
+        early = new EarlyFile(folder);
         writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         // The banks of a process start together, and should not all flush together.
         long firstMillis = ThreadLocalRandom.current().nextLong(FLUSH_MILLIS);

@@ -37,8 +37,8 @@ record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterChe
         }
     }
 
-    static final Set<String> READ_PARAMETERS = Set.of("min_height", "timeout_ms");
-    static final Set<String> PROOF_PARAMETERS = Set.of("min_height", "timeout_ms", Proofs.KNOWN_EPOCH);
+    static final Set<String> READ_PARAMETERS = Set.of("min_height", "own_floor", "timeout_ms");
+    static final Set<String> PROOF_PARAMETERS = Set.of("min_height", "own_floor", "timeout_ms", Proofs.KNOWN_EPOCH);
     static final Set<String> WRITE_PARAMETERS = Set.of("await", "receipts", "timeout_ms", Proofs.KNOWN_EPOCH);
     static final Set<String> ARRAY_PARAMETERS =
             Set.of("await", "receipts", "timeout_ms", "label", "after", Proofs.KNOWN_EPOCH);
@@ -65,7 +65,8 @@ record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterChe
     }
 
     Gateway gateway() {
-        return tenant().gateway();
+        Gateway gateway = tenant().gateway();
+        return request.queryFlag("own_floor") ? gateway.withOwnFloor() : gateway;
     }
 
     Vocabulary vocabulary() {

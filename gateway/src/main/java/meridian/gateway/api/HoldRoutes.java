@@ -24,7 +24,11 @@ final class HoldRoutes {
     private HoldRoutes() {}
 
     static void addTo(Api api) {
-        api.add("GET", "/v1/holds/{id}", Set.of("payer_bank", "min_height", "timeout_ms"), HoldRoutes::lookUp);
+        api.add(
+                "GET",
+                "/v1/holds/{id}",
+                Set.of("payer_bank", "min_height", "own_floor", "timeout_ms"),
+                HoldRoutes::lookUp);
     }
 
     private static CompletionStage<Response> lookUp(Call call) {
@@ -38,7 +42,7 @@ final class HoldRoutes {
         var found = CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return call.tenant().hosted().holds().find(payerBank, id, minHeight, timeout);
+                        return call.tenant().hosted().holds().find(call.gateway(), payerBank, id, minHeight, timeout);
                     } catch (InterruptedException _) {
                         throw new UnavailableException("the search was interrupted");
                     } finally {

@@ -55,7 +55,7 @@ public record Instruction(
                         || !(answer.reason().isEmpty()
                                 || answer.reason().equals(Obstacle.PAID_BY_ANOTHER_BANK.label()));
             case INVALID -> answer.reason().endsWith(Likeness.ALREADY_APPLIED);
-            case CONFLICT, PENDING, REFUSED -> false;
+            case CONFLICT, PENDING, REFUSED, UNKNOWN -> false;
         };
     }
 

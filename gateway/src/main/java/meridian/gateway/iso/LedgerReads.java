@@ -45,7 +45,8 @@ final class LedgerReads {
         CompletableFuture<Set<UUID>> all = completedFuture(new HashSet<>());
         for (int first = 0; first < ids.size(); first += IDS_AT_ONCE) {
             List<UUID> some = ids.subList(first, Math.min(first + IDS_AT_ONCE, ids.size()));
-            all = all.thenCompose(used -> gateway.usedAmong(some, minHeight, timeLeft())
+            all = all.thenCompose(used -> gateway.withOwnFloor()
+                    .usedAmong(some, minHeight, timeLeft())
                     .thenApplyAsync(
                             positions -> {
                                 positions.stream().forEach(position -> used.add(some.get(position)));
@@ -57,7 +58,7 @@ final class LedgerReads {
     }
 
     CompletableFuture<Lookup> lookup(UUID id) {
-        return gateway.lookup(id, ANY_HEIGHT, timeLeft());
+        return gateway.withOwnFloor().lookup(id, ANY_HEIGHT, timeLeft());
     }
 
     CompletableFuture<Operation> operationOf(Answer certified) {

@@ -44,7 +44,7 @@ paths:
       operationId: submitTransfers
       summary: Pay several, in order and exactly once for each id
       description: |
-        The array may repeat an id. Send what is `pending` or `refused` again.
+        The array may repeat an id. Send what is `pending`, `refused` or `unknown` again.
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
@@ -70,6 +70,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Certified" }
@@ -83,6 +84,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/KnownEpoch"
       responses:
@@ -116,6 +118,7 @@ paths:
         - { name: account, in: path, required: true, schema: { $ref: "#/components/schemas/Account" } }
         - { name: proof, in: query, description: Adds `proof`., schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/KnownEpoch"
       responses:
@@ -183,6 +186,7 @@ paths:
         - { name: from_height, in: query, schema: { type: integer, format: int64, default: 1 } }
         - { name: from_index, in: query, schema: { type: integer, default: 0 } }
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -197,6 +201,7 @@ paths:
         - { name: height, in: path, required: true, schema: { type: integer, format: int64 } }
         - { name: index, in: path, required: true, schema: { type: integer } }
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/KnownEpoch"
       responses:
@@ -213,6 +218,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - { name: payer_bank, in: query, description: "The bank that placed it, if that is another.", schema: { type: string } }
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -226,6 +232,7 @@ paths:
       summary: The proven supply, business day and ledger time
       parameters:
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -249,6 +256,7 @@ paths:
       summary: The handovers between committees, for receipts and proofs that leave them out
       parameters:
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/KnownEpoch"
       responses:
@@ -275,6 +283,7 @@ paths:
           description: Only this account, even if it did not move. Otherwise every account that moved.
           schema: { $ref: "#/components/schemas/Account" }
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -289,6 +298,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Day"
         - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -436,6 +446,11 @@ components:
       in: query
       description: The answer holds at this certified height or a later one. If it cannot yet, the status is 503.
       schema: { type: integer, format: int64, minimum: 0 }
+    OwnFloor:
+      name: own_floor
+      in: query
+      description: The caller has seen no height above `min_height`, so the gateway need not confirm with a quorum that it is current.
+      schema: { type: boolean }
     Timeout:
       name: timeout_ms
       in: query
@@ -639,7 +654,7 @@ components:
       required: [id, status, reason, height, index, replayed]
       properties:
         id: { type: [string, "null"] }
-        status: { type: string, enum: [applied, declined, cancelled, pending, refused, conflict, invalid] }
+        status: { type: string, enum: [applied, declined, cancelled, pending, refused, unknown, conflict, invalid] }
         reason: { type: [string, "null"], examples: [insufficient_funds] }
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }
@@ -653,7 +668,7 @@ components:
         as_of: { type: integer, format: int64, description: "For a GET, the certified height at which this holds." }
         scope:
           type: string
-          description: "`attempt`, on a refusal: it speaks for this attempt alone, and another with the id may still apply."
+          description: "`attempt`, with `refused` and `unknown`: it speaks for this attempt alone, and another with the id may still apply."
         salt: { type: string, description: "For a pacs.008 transaction that is on the ledger with a seal." }
         from: { type: string, description: "For a pacs.008 transaction that is on the ledger with other accounts than were sent." }
         to: { type: string, description: "Given together with `from`." }
