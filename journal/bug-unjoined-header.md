@@ -6,6 +6,6 @@
 
 **Cause.** The holder compared a header only with strays and with its proposer's own messages. The PROPOSE of a block that becomes final is no stray. Headers were also kept by who is in office: they were dropped at a swap, and not taken after it.
 
-**Fix.** A header is compared with everything filed at the height below, and every statement from a member with the header above it. Headers are kept for as long as strays are, whoever holds the seat. A holder that never gets the lower PROPOSE still proves nothing.
+**Fix.** A header is compared with everything filed at the height below, and every statement from a member with the header above it. Headers are kept for as long as strays are, whoever holds the seat. A holder may also never get the lower PROPOSE. So whoever sees a stray PROPOSE passes on the same seat's PROPOSE of the final block below it. That needs no new message, where sending the header with the stray would have.
 
-**Test.** `ParentsTest`, whose four cases with a cheat failed before. The seeds run in `SeedsTest`.
+**Test.** `ParentsTest`, whose five cases with a cheat failed before. The seeds run in `SeedsTest`.

@@ -45,6 +45,9 @@ final class Dossier {
     /// Stray votes and OUTCOMEs that have not been compared with the seat's [LastVotes].
     final Deque<Signed<?>> untracedVotes = new ArrayDeque<>();
 
+    /// The same for NULLIFYs.
+    final Deque<Signed<?>> untracedNullifies = new ArrayDeque<>();
+
     /// The seat's highest COMMIT that equals the host's own result. Its signature is not checked.
     @Nullable
     Signed<?> latestAgreeing;
@@ -87,9 +90,10 @@ final class Dossier {
             untraced.addLast(stray);
             if (untraced.size() > MAX_UNTRACED) untraced.removeFirst();
         }
-        if (Offence.voteIn(statement) != null) {
-            untracedVotes.addLast(stray);
-            if (untracedVotes.size() > MAX_UNTRACED_VOTES) untracedVotes.removeFirst();
+        if (statement instanceof Nullify || Offence.voteIn(statement) != null) {
+            Deque<Signed<?>> queue = statement instanceof Nullify ? untracedNullifies : untracedVotes;
+            queue.addLast(stray);
+            if (queue.size() > MAX_UNTRACED_VOTES) queue.removeFirst();
         }
     }
 

@@ -5,25 +5,28 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
-/// Each member's highest proposal and highest vote for a final block, in every view. A block vouches for its view's
-/// earlier ones, so these two stand for all that the member signed there, and are few enough to keep for good.
+/// Each member's highest vote of each kind for a final block, in every view. A block vouches for its view's
+/// earlier ones, so these three stand for all that the member signed there, and are few enough to keep for good.
 final class LastVotes {
     private static final int VIEWS_PER_PAGE = 64;
+    private static final int PAGES_AT_EACH_END = 4;
     private static final Comparator<Signed<Vote>> BY_HEIGHT =
             Comparator.comparingLong(vote -> vote.statement().height());
 
-    /// Where an honest member's votes are all on one chain.
-    private record Line(long epoch, long view, int seat, boolean proposes) {
+    private record Line(long epoch, long view, int seat, Vote.Kind kind) {
         static Line of(Signed<Vote> signed) {
             return of(signed.statement(), signed.seat());
         }
 
         static Line of(Vote vote, int seat) {
-            return new Line(vote.epoch(), vote.view(), seat, vote.kind() == Vote.Kind.PROPOSE);
+            return new Line(vote.epoch(), vote.view(), seat, vote.kind());
         }
 
         Host.Page page() {
@@ -67,19 +70,49 @@ final class LastVotes {
         unsaved.clear();
     }
 
-    /// Whether a higher vote of this one's line is known, without reading the disk.
+    /// Whether a higher vote that must be on this one's chain is known, without reading the disk.
     boolean hasLatelyPassed(Vote vote, int seat) {
-        Signed<Vote> last = unsaved.get(Line.of(vote, seat));
-        return last != null && last.statement().height() > vote.height();
+        return unsaved.values().stream()
+                .anyMatch(last ->
+                        sharesAChain(last, vote, seat) && last.statement().height() > vote.height());
     }
 
-    /// The highest vote of this one's line. It reads the disk.
+    /// The highest vote that must be on this one's chain. It reads the disk.
     @Nullable
     Signed<Vote> inLineOf(Vote vote, int seat) {
-        var line = Line.of(vote, seat);
-        Map<Line, Signed<Vote>> page = load(line.page());
-        Signed<Vote> recent = unsaved.get(line);
-        return recent == null ? page.get(line) : page.merge(line, recent, LastVotes::higher);
+        return allOn(Line.of(vote, seat).page())
+                .filter(last -> sharesAChain(last, vote, seat))
+                .max(BY_HEIGHT)
+                .orElse(null);
+    }
+
+    /// The votes that this NULLIFY may deny: those from its lock's view up to its own. It reads the disk, and of a long
+    /// span only the two ends.
+    List<Signed<Vote>> spannedBy(Nullify nullify, int seat) {
+        long first = nullify.lock().view() / VIEWS_PER_PAGE;
+        long last = nullify.view() / VIEWS_PER_PAGE;
+        return LongStream.range(0, PAGES_AT_EACH_END)
+                .flatMap(step -> LongStream.of(first + step, last - step))
+                .filter(number -> first <= number && number <= last)
+                .distinct()
+                .boxed()
+                .flatMap(number -> allOn(new Host.Page(nullify.epoch(), number)))
+                .filter(vote -> vote.seat() == seat)
+                .toList();
+    }
+
+    private static boolean sharesAChain(Signed<Vote> last, Vote vote, int seat) {
+        Vote other = last.statement();
+        return last.seat() == seat
+                && other.epoch() == vote.epoch()
+                && other.view() == vote.view()
+                && (other.kind() == Vote.Kind.PROPOSE) == (vote.kind() == Vote.Kind.PROPOSE);
+    }
+
+    private Stream<Signed<Vote>> allOn(Host.Page page) {
+        return Stream.concat(
+                host.votesOn(page).stream(),
+                unsaved.values().stream().filter(vote -> Line.of(vote).page().equals(page)));
     }
 
     private Map<Line, Signed<Vote>> load(Host.Page page) {

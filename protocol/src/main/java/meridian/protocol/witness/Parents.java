@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import meridian.protocol.chain.CompactHeader;
 import meridian.protocol.committee.Committee;
@@ -67,6 +68,23 @@ final class Parents {
         if (!(signed.statement() instanceof Vote vote)) return;
         var kept = byMember.get(proposerOf(signed));
         if (kept != null) compare(signed, kept.get(Spot.of(vote, 1)));
+    }
+
+    /// The PROPOSE of the final block below this stray one, by the same seat. It would never travel by itself, and
+    /// whoever holds the stray's header may lack it.
+    Optional<Signed<?>> finalProposalBelow(Signed<?> stray) {
+        if (!(stray.statement() instanceof Vote vote) || vote.kind() != Vote.Kind.PROPOSE) return Optional.empty();
+        Slot own = window.find(Place.of(vote));
+        Slot below = window.find(new Place(vote.epoch(), vote.height() - 1));
+        if (below == null || (own != null && own.agrees(vote))) return Optional.empty();
+        return below.all().stream()
+                .filter(lower -> lower.seat() == stray.seat()
+                        && lower.statement() instanceof Vote it
+                        && it.kind() == Vote.Kind.PROPOSE
+                        && it.view() == vote.view()
+                        && below.agrees(it))
+                .filter(charges::isGenuine)
+                .findFirst();
     }
 
     /// Forgets those who have shown nothing since then.

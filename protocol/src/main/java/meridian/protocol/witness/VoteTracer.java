@@ -7,10 +7,12 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.Offence;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 
-/// Compares stray votes and OUTCOMEs with their signers' [LastVotes]. That catches a vote whose counterpart the window
+/// Compares stray votes, OUTCOMEs and NULLIFYs with their signers' [LastVotes]. That catches a vote whose counterpart
+/// the window
 /// has forgotten, and one that never had a counterpart at its own height.
 record VoteTracer(
         Loop loop,
@@ -31,6 +33,14 @@ record VoteTracer(
                 errands.add(dossier, stray, done -> {
                     dossier.untracedVotes.remove(stray);
                     trace(stray, vote, done);
+                });
+            }
+            dossier.untracedNullifies.removeIf(charges::covers);
+            for (Signed<?> stray : List.copyOf(dossier.untracedNullifies)) {
+                errands.add(dossier.untracedNullifies, stray, done -> {
+                    dossier.untracedNullifies.remove(stray);
+                    charges.compare(stray, lastVotes.spannedBy((Nullify) stray.statement(), stray.seat()));
+                    done.run();
                 });
             }
         }

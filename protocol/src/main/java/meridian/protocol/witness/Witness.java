@@ -282,6 +282,7 @@ public final class Witness implements Receiver {
     private void spread(Signed<?> stray) {
         gossip.strays.add(stray, loop.nanoTime());
         parents.compareWithChild(stray);
+        parents.finalProposalBelow(stray).ifPresent(lower -> gossip.strays.add(lower, loop.nanoTime()));
     }
 
     private void hasten(Signed<?> proposal) {

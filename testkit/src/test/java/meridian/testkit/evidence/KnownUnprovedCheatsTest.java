@@ -1,23 +1,14 @@
 package meridian.testkit.evidence;
 
 import static java.time.Duration.ofSeconds;
-import static meridian.protocol.vote.Vote.Kind.FINALIZE;
 import static meridian.protocol.vote.Vote.Kind.NOTARIZE;
-import static meridian.protocol.vote.Vote.Kind.PROPOSE;
 import static meridian.testkit.evidence.Members.result;
 import static meridian.testkit.evidence.Members.signed;
-import static meridian.testkit.evidence.Members.vote;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
-import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.chain.ChainEnd;
-import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.KnownBug;
 import meridian.testkit.evidence.Witnesses.Party;
@@ -33,18 +24,6 @@ class KnownUnprovedCheatsTest {
 
     @Test
     @KnownBug(UNPROVED)
-    void aNullifyIsComparedWithAFinalizeOfAnyAge() {
-        one.sees(signed(vote(FINALIZE, 1, 5), 2));
-        decideUpTo(5);
-        world.pass(ofSeconds(70));
-
-        two.sees(signed(new Nullify(1, 1, new Rank(1, 4)), 2));
-
-        assertProved();
-    }
-
-    @Test
-    @KnownBug(UNPROVED)
     void twoVotesOffTheChainMeetAcrossAnyNumberOfTheirSignersStrays() {
         decideUpTo(5);
         one.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(1, 1, 1, 1)), 2));
@@ -54,24 +33,6 @@ class KnownUnprovedCheatsTest {
         }
 
         two.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(2, 2, 2, 2)), 2));
-
-        assertProved();
-    }
-
-    /// The lower PROPOSE is on the chain, so it never travels, and the higher one travels without its header.
-    @Test
-    @KnownBug(UNPROVED)
-    void aHeaderThatDoesNotJoinIsProvedThoughItsHolderLacksTheProposalBelow() {
-        ChainEnd start = ChainEnd.ofEpoch(Members.COMMITTEE, Hash.ZERO);
-        BlockHeader lower = start.child(1, List.of(), List.of());
-        BlockHeader higher = ChainEnd.at(start.child(2, List.of(), List.of())).child(2, List.of(), List.of());
-        for (Party party : List.of(one, two)) party.witness.settled(Members.resultOf(lower.hash(), 1), 1);
-
-        var liar = new Peer.Node("core-1");
-        one.witness.receive(
-                liar, new Proposal(lower, signed(lower.vote(PROPOSE), 0).signature()));
-        two.witness.receive(
-                liar, new Proposal(higher, signed(higher.vote(PROPOSE), 0).signature()));
 
         assertProved();
     }

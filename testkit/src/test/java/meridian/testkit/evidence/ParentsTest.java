@@ -70,6 +70,20 @@ class ParentsTest {
     }
 
     @Test
+    void itIsProvedThoughOnlyAnotherMemberHasTheLowerProposal() {
+        Witnesses.Party blind = world.node("core-3", List.of(), "core-2");
+        Witnesses.Party other = world.node("core-2", List.of(), "core-3");
+        for (var party : List.of(blind, other))
+            party.witness.settled(Members.resultOf(lower.hash(), lower.height()), lower.view());
+
+        other.witness.receive(LIAR, new Proposal(lower, propose(lower).signature()));
+        blind.witness.receive(LIAR, new Proposal(higher, propose(higher).signature()));
+        world.pass(ofSeconds(5));
+
+        assertEquals(PROVED, blind.findings());
+    }
+
+    @Test
     void aHeaderThatJoinsProvesNothing() {
         BlockHeader child = ChainEnd.at(lower).child(2, List.of(), List.of());
         holder.witness.receive(HONEST, new FoundBlock(lower, propose(lower).signature()));

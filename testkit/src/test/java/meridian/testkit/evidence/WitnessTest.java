@@ -28,6 +28,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Peaks;
 import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Nullify;
@@ -72,6 +73,22 @@ class WitnessTest {
         world.pass(ofSeconds(30));
         one.sees(signed(rivalVote(NOTARIZE, 1, 5), 2));
         assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    /// The member has voted further in that view, as it nearly always has.
+    @Test
+    void aNullifyThatDeniesAFinalizeIsProvedLongAfterTheWindowHasForgottenThat() {
+        decide(6);
+        for (Vote own : List.of(vote(FINALIZE, 1, 5), vote(NOTARIZE, 1, 6)))
+            two.witness.receive(new Peer.Node("core-3"), new Voted(signed(own, 2)));
+        world.pass(ofSeconds(90));
+
+        one.sees(signed(new Nullify(1, 200, new Rank(1, 5)), 2));
+        world.pass(ofSeconds(5));
+        assertEquals(List.of(), two.findings());
+
+        one.sees(signed(new Nullify(1, 200, new Rank(1, 4)), 2));
+        assertProvedWithinFiveSeconds("core-3 finalize_and_skip");
     }
 
     @Test

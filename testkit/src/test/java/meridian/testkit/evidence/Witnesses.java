@@ -26,6 +26,7 @@ import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
 import meridian.protocol.witness.CaseFile;
 import meridian.protocol.witness.Host;
 import meridian.protocol.witness.Witness;
@@ -49,6 +50,7 @@ final class Witnesses {
         final Map<Long, Certificate<Commit>> stored = new HashMap<>();
         final List<BlockHeader> log = new ArrayList<>();
         final List<BlockHeader> unlogged = new ArrayList<>();
+        final Map<Page, List<Signed<Vote>>> pages = new HashMap<>();
         final List<Peer.Node> audience;
         final Peer peer;
         final Witness witness;
@@ -116,6 +118,16 @@ final class Witnesses {
         @Override
         public void proved(Charge charge) {
             charges.add(charge);
+        }
+
+        @Override
+        public void keepVotes(Page page, List<Signed<Vote>> votes) {
+            pages.put(page, votes);
+        }
+
+        @Override
+        public List<Signed<Vote>> votesOn(Page page) {
+            return pages.getOrDefault(page, List.of());
         }
 
         @Override
