@@ -4,6 +4,7 @@ import static meridian.protocol.wire.MalformedException.require;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /// A value for every [Span]. None affects safety. Members need not agree on them, but one that allows less than the
@@ -15,6 +16,9 @@ public record Timing(Map<Span, Long> changed) {
 
     private static final long MAX_MILLIS = 3_600_000;
 
+    /// Gateways, `status` and the watch on members take a longer pause in blocks or heartbeats for an outage.
+    private static final long LONGEST_PAUSE_MILLIS = 1000;
+
     /// Refuses, with a [MalformedException], values with which honest leaders would be doubted or bad ones kept.
     public Timing {
         changed = Map.copyOf(changed);
@@ -24,6 +28,12 @@ public record Timing(Map<Span, Long> changed) {
             require(
                     millis >= least && millis <= MAX_MILLIS,
                     span.code() + " must be from " + least + " to " + MAX_MILLIS + " ms");
+        }
+        for (Span pause : List.of(Span.IDLE_INTERVAL, Span.HEARTBEAT_INTERVAL, Span.RESEND_INTERVAL)) {
+            require(
+                    millis(changed, pause) <= LONGEST_PAUSE_MILLIS,
+                    pause.code() + " must be at most " + LONGEST_PAUSE_MILLIS
+                            + " ms, so that a healthy ledger does not pass for one that has stopped");
         }
         atMost(changed, 1, Span.BLOCK_INTERVAL, Span.MAX_BLOCK_INTERVAL, "load only stretches the interval");
         atMost(

@@ -20,9 +20,18 @@ class TimingTest {
     }
 
     @Test
+    void aPauseThatWouldPassForAnOutageIsRefusedByName() {
+        var refusal =
+                assertThrows(MalformedException.class, () -> Timing.DEFAULT.with(Span.IDLE_INTERVAL, ofMillis(1001)));
+        assertEquals(
+                "idle_interval must be at most 1000 ms, so that a healthy ledger does not pass for one that has stopped",
+                refusal.getMessage());
+    }
+
+    @Test
     void allCanBeStretchedTogether() {
         var slow = new Timing(Stream.of(Span.values())
-                .collect(Collectors.toMap(span -> span, span -> 10 * Timing.DEFAULT.millis(span))));
-        assertEquals(ofMillis(600).toNanos(), slow.nanos(Span.BASE_TIMEOUT));
+                .collect(Collectors.toMap(span -> span, span -> 5 * Timing.DEFAULT.millis(span))));
+        assertEquals(ofMillis(300).toNanos(), slow.nanos(Span.BASE_TIMEOUT));
     }
 }
