@@ -50,7 +50,10 @@ public sealed interface ConsensusMessage extends Message {
             .with(12, RelayedBatch.class, in -> new RelayedBatch(Batch.read(in)))
             .with(13, OfferAct.class, in -> new OfferAct(BlockHeader.readAct(in)))
             .with(14, RestartQuery.class, in -> new RestartQuery(in.i64()))
-            .with(15, RestartAnswer.class, in -> new RestartAnswer(in.i64(), in.u64(), in.list(8, Signed::readAny)))
+            .with(
+                    15,
+                    RestartAnswer.class,
+                    in -> new RestartAnswer(in.i64(), in.u64(), in.u64(), in.list(8, Signed::readAny)))
             .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)))
             .with(17, Beat.class, _ -> new Beat())
             .with(18, EarlyCertified.class, in -> new EarlyCertified(Certificate.readOutcome(in)));
@@ -236,6 +239,7 @@ public sealed interface ConsensusMessage extends Message {
     /// @param windowBytes how much the sender keeps in flight when it leads, or zero if it cannot lead in this view
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
+    /// @param syncNanos how long the syncs of the sender's signing record take
     /// @param reading the sender's newest, which is all here that is signed
     record Heartbeat(
             long epoch,
@@ -247,6 +251,7 @@ public sealed interface ConsensusMessage extends Message {
             long sentNanos,
             long echoNanos,
             long wallMillis,
+            long syncNanos,
             @Nullable ClockReading reading)
             implements ConsensusMessage {
         /// From a node that says nothing of turns.
@@ -268,12 +273,14 @@ public sealed interface ConsensusMessage extends Message {
                     sentNanos,
                     echoNanos,
                     wallMillis,
+                    0,
                     null);
         }
 
         /// The same with this doubt, and with nothing said of turns.
         public Heartbeat doubting(Doubt other) {
-            return new Heartbeat(epoch, view, other, 0, 0, certifiedHeight, sentNanos, echoNanos, wallMillis, reading);
+            return new Heartbeat(
+                    epoch, view, other, 0, 0, certifiedHeight, sentNanos, echoNanos, wallMillis, syncNanos, reading);
         }
 
         public boolean suspects() {
@@ -291,6 +298,7 @@ public sealed interface ConsensusMessage extends Message {
                     in.i64(),
                     in.i64(),
                     in.i64(),
+                    in.u64(),
                     in.optional(ClockReading::read));
         }
 
@@ -305,6 +313,7 @@ public sealed interface ConsensusMessage extends Message {
                     .i64(sentNanos)
                     .i64(echoNanos)
                     .i64(wallMillis)
+                    .u64(syncNanos)
                     .optional(reading);
         }
     }
@@ -390,10 +399,18 @@ public sealed interface ConsensusMessage extends Message {
         }
     }
 
-    record RestartAnswer(long nonce, long epoch, List<Signed<?>> statements) implements ConsensusMessage {
+    /// The statements that a [RestartQuery] asks for.
+    ///
+    /// @param height that of the sender's newest certificate
+    record RestartAnswer(long nonce, long epoch, long height, List<Signed<?>> statements) implements ConsensusMessage {
+        /// From a node that holds no certificate.
+        public RestartAnswer(long nonce, long epoch, List<Signed<?>> statements) {
+            this(nonce, epoch, 0, statements);
+        }
+
         @Override
         public void write(Writer out) {
-            out.i64(nonce).u64(epoch).list(statements, Signed::writeAny);
+            out.i64(nonce).u64(epoch).u64(height).list(statements, Signed::writeAny);
         }
     }
 

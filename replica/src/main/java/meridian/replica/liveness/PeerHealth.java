@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.replica.signing.SyncTimes;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class PeerHealth {
     private static final class Contact {
         final Deque<Long> roundTrips = new ArrayDeque<>();
         long roundTripNanos;
+        long syncNanos;
         long clockMillis;
         long clockOffsetMillis;
         long heardNanos;
@@ -72,6 +75,7 @@ public final class PeerHealth {
         if (!(message instanceof Heartbeat heartbeat)) return;
         contact.heartbeat = heartbeat;
         contact.heartbeatNanos = arrivedNanos;
+        contact.syncNanos = Math.min(heartbeat.syncNanos(), SyncTimes.HUNG_NANOS);
         contact.clockMillis = heartbeat.wallMillis() + contact.roundTripNanos / 2 / 1_000_000;
         contact.clockOffsetMillis = contact.clockMillis - arrivedMillis;
         long roundTripNanos = arrivedNanos - heartbeat.echoNanos();
@@ -109,10 +113,16 @@ public final class PeerHealth {
     /// The round trip to the slowest member of the quickest quorum. Liars can stretch it only while the quorum
     /// needs them.
     public long quorumRoundTripNanos(int quorum, long nowNanos) {
-        long[] sorted = lively(nowNanos)
-                .mapToLong(contact -> contact.roundTripNanos)
-                .sorted()
-                .toArray();
+        return slowestOfQuorum(quorum, contact -> contact.roundTripNanos, nowNanos);
+    }
+
+    /// The same for the time that the members say their syncs take.
+    public long quorumSyncNanos(int quorum, long nowNanos) {
+        return slowestOfQuorum(quorum, contact -> contact.syncNanos, nowNanos);
+    }
+
+    private long slowestOfQuorum(int quorum, ToLongFunction<Contact> nanos, long nowNanos) {
+        long[] sorted = lively(nowNanos).mapToLong(nanos).sorted().toArray();
         return sorted.length == 0 ? 0 : sorted[Math.clamp(quorum - 2L, 0, sorted.length - 1)];
     }
 

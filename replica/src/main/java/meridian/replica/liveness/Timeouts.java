@@ -6,7 +6,7 @@ import meridian.replica.flow.Load;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 
-/// How long a leader is waited for. That follows the measured network and disk, doubles while views keep failing, and
+/// How long a leader is waited for. That follows the measured network and disks, doubles while views keep failing, and
 /// has a cap, so that service resumes promptly however long an outage was. It outlives epochs.
 public final class Timeouts {
     private static final int MAX_DOUBLINGS = 10;
@@ -17,6 +17,7 @@ public final class Timeouts {
     private int faults;
     private int viewsSinceFinalization;
     private long roundTripNanos;
+    private long othersSyncNanos;
 
     public Timeouts(Timing timing, Load load) {
         this.timing = timing;
@@ -27,6 +28,11 @@ public final class Timeouts {
         faults = committeeFaults;
         roundTripNanos = quorumRoundTripNanos;
         changesNanos.removeIf(changed -> nowNanos - changed > timing.nanos(Span.MEMORY));
+    }
+
+    /// The others of the quickest quorum need this long for a sync.
+    public void othersSync(long nanos) {
+        othersSyncNanos = nanos;
     }
 
     public void viewChanged(long nowNanos) {
@@ -51,7 +57,7 @@ public final class Timeouts {
     /// The longest that a prompt leader takes over one step: from a batch to its proposal, or from there to a
     /// notarization. The detour through the leader is at most one round trip.
     public long promptNanos(long nowNanos) {
-        long spacingNanos = 2 * (timing.nanos(Span.BLOCK_INTERVAL) + load.syncNanos());
+        long spacingNanos = 2 * (timing.nanos(Span.BLOCK_INTERVAL) + syncNanos());
         return allowing(roundTripNanos + spacingNanos + timing.nanos(Span.JITTER), nowNanos);
     }
 
@@ -67,7 +73,13 @@ public final class Timeouts {
     }
 
     private long measuredNanos() {
-        return timing.nanos(Span.BASE_TIMEOUT) + 2 * roundTripNanos + 4 * load.syncNanos();
+        return timing.nanos(Span.BASE_TIMEOUT) + 2 * roundTripNanos + 4 * syncNanos();
+    }
+
+    /// Otherwise f+1 members with quick disks would end views that the rest, whom the quorum needs, were about to
+    /// finish.
+    private long syncNanos() {
+        return Math.max(load.syncNanos(), othersSyncNanos);
     }
 
     /// The first f changes are free, since f bad leaders in a row say nothing about the network.

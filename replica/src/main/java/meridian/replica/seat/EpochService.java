@@ -231,7 +231,8 @@ final class EpochService {
         tickedNanos = seat.now();
         Committee committee = seat.committee();
         node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
-        node.load().synced(guard.syncNanos());
+        node.load().synced(guard.syncs().usualNanos());
+        node.timeouts().othersSync(node.health().quorumSyncNanos(committee.quorum(), tickedNanos));
         node.timeouts()
                 .measured(
                         committee.faults(),

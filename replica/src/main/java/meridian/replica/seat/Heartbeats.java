@@ -68,6 +68,8 @@ final class Heartbeats {
         }
         turns.heard(seat.index(), skips, nowNanos);
         ClockReading reading = consensus.readClock();
+        // The sync under way shows at once that a disk has become slow, which the average takes many views to learn.
+        long syncNanos = Math.max(guard.syncs().usualNanos(), guard.syncs().runningNanos(nowNanos));
         for (int member = 0; member < seat.committee().size(); member++) {
             if (member == seat.index()) continue;
             seat.send(
@@ -82,6 +84,7 @@ final class Heartbeats {
                             nowNanos,
                             node.health().echoNanos(seat.peer(member), nowNanos),
                             seat.wallMillis(),
+                            syncNanos,
                             reading));
         }
     }
@@ -96,6 +99,8 @@ final class Heartbeats {
             return !canLead()
                     || isJustBack
                     || trails
+                    || !hearsAQuorum()
+                    || guard.syncs().runningNanos(nowNanos) > node.timing().nanos(Span.DOUBT)
                     || node.load().lagNanos(nowNanos) > node.timing().nanos(Span.SILENCE);
         }
         Heartbeat last = node.health().heartbeat(seat.peer(member), nowNanos);
@@ -107,6 +112,14 @@ final class Heartbeats {
                         > node.timeouts().promptNanos(nowNanos)
                 || node.health().isDemoted(seat.peer(member), nowNanos)
                 || node.cheats().contains(seat.committee().member(member).votingKey());
+    }
+
+    /// One that hears too few is behind without knowing it, and its heartbeats may still reach the others.
+    private boolean hearsAQuorum() {
+        return IntStream.range(0, seat.committee().size())
+                        .filter(member -> member == seat.index() || !isGone(member))
+                        .count()
+                >= seat.committee().quorum();
     }
 
     /// A block became final before it was whole here, so a turn of this node's would begin with a wait.

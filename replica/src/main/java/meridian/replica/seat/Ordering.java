@@ -306,7 +306,7 @@ public final class Ordering implements Part {
         if (!rosterChanged) return;
         batches.retain(next::mayPay);
         intake.follow(next.roster());
-        fence.follow(next.roster(), next.commit().timeMillis());
+        fence.follow(next.roster(), next.height());
     }
 
     private void reconsiderSeat() {

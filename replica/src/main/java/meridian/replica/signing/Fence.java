@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fence {
     private static final System.Logger LOG = System.getLogger(Fence.class.getName());
 
-    private static final long RECENT_MILLIS = 5000;
+    /// What an earlier life of the node asked for may still be ordered for this long.
+    private static final Duration SETTLING = Duration.ofSeconds(5);
+
     private static final Duration KEEPING_INTERVAL = Duration.ofMillis(250);
 
     private final Platform platform;
@@ -38,12 +40,16 @@ public final class Fence {
     private final Sightings sightings;
     private final Timing timing;
     private final Runnable changed;
-    private final long startedMillis;
+    private final long startedNanos;
     private @Nullable SigningGuard guard;
     private List<Block> journaled = List.of();
     private @Nullable Roster roster;
     private @Nullable RestartCheck check;
     private @Nullable RestartCheck earlierCheck;
+
+    /// Asks how far the ledger is once this process has settled. Whatever lies above that happened while it ran.
+    private @Nullable RestartCheck settled;
+
     private long checkStartedNanos;
     private int roundsWithSigning;
     private boolean oldKeySilent;
@@ -66,7 +72,7 @@ public final class Fence {
         this.self = self;
         this.journal = journal;
         this.changed = changed;
-        this.startedMillis = loop.wallMillis();
+        this.startedNanos = loop.nanoTime();
     }
 
     public void start() {
@@ -128,13 +134,13 @@ public final class Fence {
         return guard != null && isFenced() && oldKeySilent;
     }
 
-    public void follow(Roster next, long ledgerMillis) {
+    public void follow(Roster next, long height) {
         Roster before = roster;
         roster = next;
         if (next.equals(before)) return;
         if (before != null && guard != null && guard.key().equals(keyIn(before)) && isFenced()) {
             // Replaced while this process ran, and not in some earlier life that it is only now replaying.
-            if (ledgerMillis - startedMillis > RECENT_MILLIS)
+            if (settled != null && settled.isComplete(loop.nanoTime()) && height > settled.certifiedHeight())
                 stopAfterFence("its voting key was replaced by one that it does not hold");
             else fence("its voting key was replaced after this disk was written");
         }
@@ -150,7 +156,8 @@ public final class Fence {
         if (guard == null || roster == null) return;
         sightings.saw(roster.committee(), guard.lock());
         sightings.saw(roster.committee(), newest);
-        platform.network().send(from, new RestartAnswer(query.nonce(), epoch, sightings.of(from)));
+        long height = newest == null ? 0 : newest.statement().height();
+        platform.network().send(from, new RestartAnswer(query.nonce(), epoch, height, sightings.of(from)));
     }
 
     /// Looks for this key's own signature among those that travel, for as long as the key is in use. It checks at most
@@ -168,6 +175,7 @@ public final class Fence {
     }
 
     public void answered(Peer.Node from, RestartAnswer answer) {
+        if (settled != null && settled.accept(from, answer)) return;
         SigningGuard current = guard;
         if (current == null || check == null || !check.accept(from, answer)) return;
         if (answer.statements().stream().anyMatch(current::hasForgotten)) {
@@ -184,6 +192,7 @@ public final class Fence {
             fence("its voting key has been retired");
             return;
         }
+        askOnceSettled(committee);
         boolean complete = check != null && check.isComplete(loop.nanoTime());
         if (check == null || (!isClearedFor(committee) && !check.committee().equals(committee))) startCheck(committee);
         else if (!complete) check.ask(platform.network());
@@ -191,6 +200,18 @@ public final class Fence {
         // A member that starts late may be the only witness.
         else if (!isFenced() && check.committee().equals(committee)) check.ask(platform.network());
         changed.run();
+    }
+
+    private void askOnceSettled(Committee committee) {
+        long nowNanos = loop.nanoTime();
+        if (nowNanos - startedNanos < SETTLING.toNanos() || (settled != null && settled.isComplete(nowNanos))) return;
+        if (settled == null || !settled.committee().equals(committee)) settled = newCheck(committee);
+        settled.ask(platform.network());
+    }
+
+    private RestartCheck newCheck(Committee committee) {
+        return new RestartCheck(
+                committee, self, platform.random().nextLong(), loop.nanoTime() + timing.nanos(Span.RESTART_WAIT));
     }
 
     private void watchOldKey(RestartCheck finished, Committee committee) {
@@ -207,8 +228,7 @@ public final class Fence {
 
     private void startCheck(Committee committee) {
         checkStartedNanos = loop.nanoTime();
-        check = new RestartCheck(
-                committee, self, platform.random().nextLong(), checkStartedNanos + timing.nanos(Span.RESTART_WAIT));
+        check = newCheck(committee);
         check.ask(platform.network());
     }
 

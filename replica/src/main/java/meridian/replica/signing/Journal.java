@@ -51,6 +51,7 @@ public final class Journal implements Records {
     private final Loop copying;
     private final Annals annals;
     private final Contents contents = new Contents();
+    private final SyncTimes syncs = new SyncTimes();
     private final SignatureScheme scheme;
     private final int segmentBytes;
     private final List<Runnable> waiting = new ArrayList<>();
@@ -61,7 +62,6 @@ public final class Journal implements Records {
     private boolean isCopying;
     private volatile Marks durable = Marks.NONE;
     private volatile Grounds grounds = Grounds.NONE;
-    private volatile long syncNanos;
 
     /// For a folder on which no block store is open.
     public Journal(Platform platform, SignatureScheme scheme, int segmentBytes) {
@@ -141,9 +141,8 @@ public final class Journal implements Records {
         return first == null ? null : first.descent().opening();
     }
 
-    /// How long a sync has lately taken.
-    public long syncNanos() {
-        return syncNanos;
+    SyncTimes syncs() {
+        return syncs;
     }
 
     Marks durable() {
@@ -202,10 +201,10 @@ public final class Journal implements Records {
 
     private void sync() {
         if (waiting.isEmpty()) return;
-        long start = loop.nanoTime();
+        syncs.began(loop.nanoTime());
         record().sync(latest);
         durable = latest;
-        syncNanos = (7 * syncNanos + loop.nanoTime() - start) / 8;
+        syncs.ended(loop.nanoTime());
         waiting.forEach(Runnable::run);
         waiting.clear();
     }

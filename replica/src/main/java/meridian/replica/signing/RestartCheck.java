@@ -55,6 +55,11 @@ public final class RestartCheck {
                 || (answers.size() >= 2 * committee.faults() && nowNanos - waitUntilNanos >= 0);
     }
 
+    /// The highest certificate that anyone who answered claims to hold.
+    public long certifiedHeight() {
+        return answers.values().stream().mapToLong(RestartAnswer::height).max().orElse(0);
+    }
+
     /// Whether the check speaks for this epoch too, because nobody who answered had reached it.
     public boolean covers(long epoch) {
         return epoch == committee.epoch() || answeredEpoch < epoch;

@@ -358,9 +358,8 @@ public final class SigningGuard {
         return new ClockReading(said, seat, domain.sign(signer, said));
     }
 
-    /// How long a sync of its record has lately taken.
-    public long syncNanos() {
-        return journal.syncNanos();
+    public SyncTimes syncs() {
+        return journal.syncs();
     }
 
     public PublicKey key() {

@@ -111,6 +111,7 @@ final class Plots {
                 beat.sentNanos(),
                 beat.echoNanos(),
                 beat.wallMillis(),
+                beat.syncNanos(),
                 beat.reading());
     }
 

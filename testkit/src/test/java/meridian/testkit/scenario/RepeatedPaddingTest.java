@@ -155,6 +155,7 @@ class RepeatedPaddingTest {
                     beat.sentNanos(),
                     beat.echoNanos(),
                     beat.wallMillis(),
+                    beat.syncNanos(),
                     beat.reading());
         }
     }

@@ -87,6 +87,7 @@ class ReturningMemberTest {
                 beat.sentNanos(),
                 beat.echoNanos(),
                 beat.wallMillis(),
+                beat.syncNanos(),
                 beat.reading());
     }
 }

@@ -224,6 +224,7 @@ final class Composer implements Adversary {
                 beat.sentNanos(),
                 beat.echoNanos(),
                 beat.wallMillis(),
+                beat.syncNanos(),
                 beat.reading());
     }
 
