@@ -36,6 +36,7 @@ record StatusJson(Genesis genesis) {
                 .put(
                         "state_root",
                         certified == null ? null : certified.stateRoot().toString())
+                .put("ledger_time_ms", seen.follower().certifiedTimeMillis())
                 .put("certificate_age_ms", seen.certificateAgeMillis())
                 .put("operations", seen.follower().operationCount());
         roster.committee().members().stream().map(Member::name).forEach(json.putArray("committee")::add);

@@ -14,6 +14,8 @@ import meridian.replica.membership.RulesVersion;
 ///
 /// @param detail reads the same on every node that sees the same thing, so that their lists can be merged
 public record Alarm(Code code, String detail) {
+    private static final long AHEAD_MILLIS = 10_000;
+
     /// The gravest first. `docs/monitoring.md` says what to do about each.
     public enum Code {
         HALTED,
@@ -22,6 +24,7 @@ public record Alarm(Code code, String detail) {
         NO_MARGIN,
         SEAT_UNFILLED,
         FENCED,
+        TIME_AHEAD,
         HEAP_TOO_SMALL,
         STORE_FAILING,
         BANK_SUSPENDED,
@@ -46,6 +49,7 @@ public record Alarm(Code code, String detail) {
             alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
         seen.seats().alarm().ifPresent(detail -> alarms.add(new Alarm(Code.SEAT_UNFILLED, detail)));
         if (seen.ordering().fenced()) alarms.add(new Alarm(Code.FENCED, seen.name() + " waits for a new voting key"));
+        alarms.addAll(ofTime(seen.follower().certifiedTimeMillis(), seen.wallMillis()));
         Totals totals = seen.totals();
         long heap = Runtime.getRuntime().maxMemory() >> 20;
         if (totals != null && totals.heapNeededMebibytes() > heap) {
@@ -60,6 +64,15 @@ public record Alarm(Code code, String detail) {
         // A node that is catching up passes through old rosters, whose troubles may be long over.
         if (seen.membership() != null && seen.catchup().current()) alarms.addAll(inState(seen.membership()));
         return List.copyOf(alarms);
+    }
+
+    /// A node cannot tell whether the ledger is ahead or its own clock is behind, and either needs a person.
+    static List<Alarm> ofTime(long ledgerMillis, long wallMillis) {
+        if (ledgerMillis - AHEAD_MILLIS <= wallMillis) return List.of();
+        return List.of(new Alarm(
+                Code.TIME_AHEAD,
+                "ledger time is ahead of this node's clock: deadlines and holds go by the ledger's, which stands still"
+                        + " until the members' clocks reach it"));
     }
 
     /// What the ledger's own state shows.

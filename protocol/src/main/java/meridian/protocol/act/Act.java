@@ -25,7 +25,8 @@ public sealed interface Act extends Writable {
                 .with(3, Conviction.class, in -> new Conviction(PublicKey.read(in), Misbehaviour.read(in)))
                 .with(4, Governance.class, Governance::read)
                 .with(5, Restart.class, in -> new Restart(in.list(Committee.MAX_SIZE, Restart.Seat::read)))
-                .with(6, DatedVotingKey.class, DatedVotingKey::read);
+                .with(6, DatedVotingKey.class, DatedVotingKey::read)
+                .with(7, Standstill.class, in -> new Standstill(in.list(Committee.MAX_SIZE, Wait.Signed::read)));
 
         private Encoding() {}
     }
@@ -106,6 +107,14 @@ public sealed interface Act extends Writable {
         @Override
         public void write(Writer out) {
             out.put(request).put(signature);
+        }
+    }
+
+    /// Refills the allowances by the time that f+1 members have waited while ledger time stood still.
+    record Standstill(List<Wait.Signed> waits) implements Act {
+        @Override
+        public void write(Writer out) {
+            out.list(waits);
         }
     }
 

@@ -1,13 +1,16 @@
 package meridian.protocol.message;
 
 import meridian.protocol.act.Attestation;
+import meridian.protocol.act.Wait;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writer;
 
-/// What nodes say to each other about replacing a member. While nobody complains, they say nothing.
+/// What nodes say to each other about replacing a member, and about ledger time that stands still. While all is
+/// well, they say nothing.
 public sealed interface MembershipMessage extends Message {
     Variants<MembershipMessage> VARIANTS = new Variants<MembershipMessage>("membership message")
-            .with(1, Attested.class, in -> new Attested(Attestation.Signed.read(in)));
+            .with(1, Attested.class, in -> new Attested(Attestation.Signed.read(in)))
+            .with(2, Waited.class, in -> new Waited(Wait.Signed.read(in)));
 
     /// A member that wants a swap sends this to the other members and to the standbys, who answer with their own.
     record Attested(Attestation.Signed attestation) implements MembershipMessage {
@@ -19,6 +22,18 @@ public sealed interface MembershipMessage extends Message {
         @Override
         public void write(Writer out) {
             out.put(attestation);
+        }
+    }
+
+    record Waited(Wait.Signed signed) implements MembershipMessage {
+        @Override
+        public Lane lane() {
+            return Lane.VOTES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(signed);
         }
     }
 }

@@ -32,6 +32,12 @@ record Deadlines(SortedMap<String, Long> byName) implements Writable {
         return new Deadlines(kept);
     }
 
+    Deadlines earlierBy(long span) {
+        var moved = new TreeMap<>(byName);
+        moved.replaceAll((_, deadline) -> deadline - span);
+        return new Deadlines(moved);
+    }
+
     /// Takes one use from an allowance of `burst` uses that regains one each `refill`. The deadline is when it is
     /// full again.
     Deadlines spend(String allowance, int burst, long refill, long now) {

@@ -12,6 +12,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// The state while one act is being judged. A refusal is thrown, and the draft is dropped with whatever it holds.
 final class Draft {
@@ -80,7 +81,10 @@ final class Draft {
         answerable = Stream.concat(earlier, seated.stream()).distinct().toList();
     }
 
-    MembershipState enact(Enactment.Deed deed) {
+    MembershipState enact(Enactment.@Nullable Deed deed) {
+        if (deed == null)
+            return new MembershipState(
+                    domain, roster, new MembershipRecords(answerable, allowances, executed, rules, enactments));
         var latest = Stream.concat(enactments.stream(), Stream.of(new Enactment(now, deed)))
                 .skip(Math.max(0, enactments.size() + 1 - MembershipRecords.MAX_ENACTMENTS))
                 .toList();

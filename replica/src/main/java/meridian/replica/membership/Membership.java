@@ -16,6 +16,7 @@ import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Moment;
 import meridian.protocol.act.ProvenKey;
+import meridian.protocol.act.Wait;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
@@ -70,6 +71,7 @@ public final class Membership implements Part {
     private final VotingKeys keys;
     private final MemberWatch watch;
     private final SwapPlanner planner;
+    private final StandstillWatch standstill;
     /// At most one unread attestation from each node, however fast it sends them.
     private final Map<String, Attestation.Signed> unread = Collections.synchronizedSortedMap(new TreeMap<>());
 
@@ -87,6 +89,7 @@ public final class Membership implements Part {
         this.keys = keys;
         this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.wallMillis());
         this.planner = new SwapPlanner(domain);
+        this.standstill = new StandstillWatch(self);
     }
 
     @Override
@@ -102,6 +105,8 @@ public final class Membership implements Part {
                 && signed.statement().node().equals(name)) {
             unread.put(name, signed);
         }
+        if (message instanceof MembershipMessage.Waited(var signed)
+                && signed.statement().node().equals(name)) standstill.add(signed);
     }
 
     /// Call from one thread, after each block and after loading a state.
@@ -152,12 +157,14 @@ public final class Membership implements Part {
         return report.withLags(watch.lagMillis());
     }
 
-    /// A proposal's expiry is set by a clock, so a node that is behind judges it at a later time than its own block's.
+    /// Either this node is behind, and its clock gives the time of the next block, or its clock is wrong and the ledger
+    /// gives it. A proposal that suits either is offered, and the members judge it.
     private Optional<String> refusalOf(Bytes act) {
         Current now = current;
         if (now == null) return Optional.of("this node is still loading its state");
         if (act.size() > Limits.ACT_BYTES) return Optional.of("the act is too large for a block");
         Moment next = now.next();
+        if (now.state().refusalOf(act, next).isEmpty()) return Optional.empty();
         return now.state().refusalOf(act, new Moment(next.height(), Math.max(next.timeMillis(), loop.wallMillis())));
     }
 
@@ -175,11 +182,21 @@ public final class Membership implements Part {
         if (now.roster().isSeated(self)) {
             received.forEach(planner::add);
             pursueSwap(now, complaints);
+            if (ticks % TICKS_PER_ROUND == 0) refillAllowances(now);
         } else {
             report = SeatReport.CALM;
             answerAsStandby(now, received);
         }
         if (ticks++ % TICKS_PER_ROUND == 0) offerFreshKey(now);
+    }
+
+    private void refillAllowances(Current now) {
+        standstill.look(now, loop.nanoTime()).ifPresent(wait -> {
+            var signed = new Wait.Signed(wait, domain.sign(identity, wait));
+            standstill.add(signed);
+            network.broadcast(members(now.roster()), new MembershipMessage.Waited(signed));
+            standstill.plan(now).ifPresent(act -> offer(act.toBytes(), now.roster()));
+        });
     }
 
     private List<Attestation.Signed> takeUnread() {
@@ -271,10 +288,13 @@ public final class Membership implements Part {
     }
 
     private void offer(Bytes act, Roster roster) {
-        var members = roster.committee().members().stream()
+        network.broadcast(members(roster), new ConsensusMessage.OfferAct(act));
+    }
+
+    private static List<Peer.Node> members(Roster roster) {
+        return roster.committee().members().stream()
                 .map(member -> new Peer.Node(member.name()))
                 .toList();
-        network.broadcast(members, new ConsensusMessage.OfferAct(act));
     }
 
     private List<Peer.Node> membersAndCandidates(Roster roster) {

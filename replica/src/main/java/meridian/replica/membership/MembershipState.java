@@ -5,6 +5,7 @@ import java.util.Optional;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
+import meridian.protocol.act.Wait;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
@@ -19,6 +20,7 @@ import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// The part of the ledger's state that acts change. Immutable, and the same on every node at one height.
 public final class MembershipState implements Writable {
@@ -73,6 +75,14 @@ public final class MembershipState implements Writable {
     boolean wouldEnact(Bytes act, Moment now) {
         MembershipState after = afterOrUnchanged(act, draft(now, 1, 0));
         return !after.roster.equals(roster) || !after.hash.equals(hash);
+    }
+
+    boolean isAnyAllowanceInUse(Moment now) {
+        return StandstillRules.isAnyInUse(records, now);
+    }
+
+    boolean counts(Wait.Signed signed, Moment now) {
+        return StandstillRules.counts(signed, records, roster, now, domain);
     }
 
     LostSeats lostSeats(Moment now) {
@@ -143,7 +153,8 @@ public final class MembershipState implements Writable {
         return new Draft(domain, roster, records, now, view, proposer);
     }
 
-    private static Enactment.Deed judged(Draft draft, Bytes act) {
+    /// A refill is left out of the list of acts, which it would soon fill.
+    private Enactment.@Nullable Deed judged(Draft draft, Bytes act) {
         return switch (Act.fromBytes(act)) {
             case Act.Swap swap -> SeatRules.swap(draft, swap);
             case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());
@@ -151,6 +162,10 @@ public final class MembershipState implements Writable {
             case Act.Conviction conviction -> SeatRules.convict(draft, conviction);
             case Act.Governance governance -> GovernanceRules.govern(draft, governance);
             case Act.Restart restart -> SeatRules.restart(draft, restart);
+            case Act.Standstill standstill -> {
+                draft.allowances = StandstillRules.refilled(records, roster, standstill, draft.now, domain);
+                yield null;
+            }
         };
     }
 }

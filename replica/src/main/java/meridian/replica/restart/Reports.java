@@ -2,6 +2,7 @@ package meridian.replica.restart;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 
@@ -25,6 +27,9 @@ import meridian.protocol.wire.MalformedException;
 public final class Reports {
     /// Banks report after the ledger stopped, give or take their clocks.
     private static final long CLOCK_SLACK_MILLIS = 60_000;
+
+    /// How far apart the reports of one ceremony may be, where the ledger cannot date them.
+    private static final Duration GATHERING = Duration.ofDays(1);
 
     static final String AFTER_A_FORK =
             ": agree on one branch, and have the banks on the other report with --abandon-branch";
@@ -44,11 +49,34 @@ public final class Reports {
         int needed = Approval.needed(roster);
         require(reports.stream().map(Report::bank).distinct().count() == reports.size(), "a bank reports twice");
         require(reports.size() >= needed, "too few reports: " + reports.size() + " of the " + needed + " needed");
+        long earliestMillis = earliestMillis(stoppedMillis);
         for (Report report : reports) {
             require(
-                    report.timeMillis() >= stoppedMillis - CLOCK_SLACK_MILLIS,
+                    report.timeMillis() >= earliestMillis,
                     "the report of " + report.bank() + " is older than the ledger's last block");
         }
+    }
+
+    /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end then
+    /// has an earlier date than that, and the others are measured against it. This catches files that were mixed
+    up.
+    /// No bank signs a plan without its own present report, so a false date gains a liar nothing.
+    private long earliestMillis(long stoppedMillis) {
+        long byLedger = stoppedMillis - CLOCK_SLACK_MILLIS;
+        return reports.stream()
+                .filter(report -> report.timeMillis() < byLedger && holdsTheEnd(report, byLedger))
+                .mapToLong(report -> report.timeMillis() - GATHERING.toMillis())
+                .min()
+                .orElse(byLedger);
+    }
+
+    private boolean holdsTheEnd(Report report, long leastMillis) {
+        Certificate<Commit> certificate = report.certificate();
+        if (certificate == null) return false;
+        Commit last = certificate.statement();
+        return last.timeMillis() >= leastMillis
+                && last.epoch() + (last.endsEpoch() ? 1 : 0)
+                        >= roster.committee().epoch();
     }
 
     public List<Report> all() {
@@ -57,7 +85,8 @@ public final class Reports {
 
     /// The blocks that follow `base`, with which its next committee's part of the ledger ends. Any above the end
     /// of that epoch are void.
-    Branches.Choice after(Commit base, Committee committee, long nowMillis) {
+    Branches.Choice after(Commit base, Committee committee, long clockMillis) {
+        long nowMillis = Math.max(clockMillis, base.timeMillis());
         List<Block> tail = tailAfter(base, nowMillis);
         Branches.Choice proved = new Branches(reports, base, committee, domain).choose();
         long timeMillis = base.timeMillis();

@@ -60,7 +60,10 @@ abstract class FourBanks {
     /// As another bank reads it.
     Report.Signed report(int bank, long timeMillis, String offer, List<Block> tail, Backing backing) {
         var offers = List.of(new Act.Restart.Seat(offer, newKey().key()));
-        var report = new Report("B" + bank, timeMillis, null, tail, backing, offers);
+        return signed(bank, new Report("B" + bank, timeMillis, null, tail, backing, offers));
+    }
+
+    Report.Signed signed(int bank, Report report) {
         var signed = new Report.Signed(
                 report, domain.sign(SCHEME.signer(banks.get(bank).governanceSeed()), report));
         return Reader.decode(signed.encoded(), Report.Signed::read);

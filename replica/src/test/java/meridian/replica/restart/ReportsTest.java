@@ -71,6 +71,18 @@ class ReportsTest extends FourBanks {
                 () -> with.apply(report(2, NOW, "core-2", List.of())).seating(List.of("core-3")));
     }
 
+    /// The banks' clocks show zero. The third has lost all its disks.
+    @Test
+    void ledgerTimeThatIsAheadOfTheClocksRefusesNoPresentReportOrBlock() {
+        Block later = block(1, 11, base.block(), NOW + 200);
+        var holder = signed(0, new Report("B0", 0, signedBy(3, base), List.of(later), Backing.NONE, List.of()));
+        var reports = reports(List.of(holder, report(1, 0, "core-1", List.of()), report(2, 0, "core-2", List.of())));
+
+        assertEquals(
+                List.of(later),
+                reports.after(base, genesis.roster().committee(), 0).kept());
+    }
+
     private List<Block> tailOf(List<Block> one, List<Block> two, List<Block> three) {
         return reports(List.of(
                         report(0, NOW, "core-0", one), report(1, NOW, "core-1", two), report(2, NOW, "core-2", three)))
