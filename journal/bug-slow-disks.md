@@ -9,7 +9,7 @@ disks did better.
 about to finish.
 
 **Fix.** Heartbeats give the sender's sync time, or the age of the sync under way if that is more. The timeout allows for the quickest
-quorum's, as it does for round trips. A member whose sync has run for 300 ms also asks to be skipped.
+quorum's, as it does for round trips. A member whose sync has run for 2 s also asks to be skipped.
 
 **Test.** `SlowDisksTest`, in which ten views ended in 20 s before.
 

@@ -14,6 +14,7 @@ import meridian.replica.consensus.Consensus;
 import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Turns;
 import meridian.replica.signing.SigningGuard;
+import meridian.replica.signing.SyncTimes;
 import meridian.replica.timing.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,7 @@ final class Heartbeats {
                     || isJustBack
                     || trails
                     || !hearsAQuorum()
-                    || guard.syncs().runningNanos(nowNanos) > node.timing().nanos(Span.DOUBT)
+                    || guard.syncs().runningNanos(nowNanos) > SyncTimes.HUNG_NANOS
                     || node.load().lagNanos(nowNanos) > node.timing().nanos(Span.SILENCE);
         }
         Heartbeat last = node.health().heartbeat(seat.peer(member), nowNanos);
