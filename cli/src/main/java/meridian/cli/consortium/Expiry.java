@@ -3,7 +3,6 @@ package meridian.cli.consortium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.json.Json;
@@ -40,7 +39,8 @@ final class Expiry {
             return answers.stream()
                     .flatMap(answer -> answer.join().stream())
                     .filter(answer -> answer.statusCode() == 200)
-                    .mapToLong(answer -> Json.parse(answer.body()).path("ledger_time_ms").asLong(0))
+                    .mapToLong(answer ->
+                            Json.parse(answer.body()).path("ledger_time_ms").asLong(0))
                     .filter(millis -> millis > 0)
                     .max();
         }

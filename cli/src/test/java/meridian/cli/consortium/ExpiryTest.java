@@ -15,8 +15,12 @@ class ExpiryTest {
     void anActGetsItsWholeLifeInLedgerTimeAndNeverMoreThanTheLedgerAllows() {
         assertEquals(ofHours(1), afterNow(OptionalLong.empty()));
         assertEquals(ofHours(1), afterNow(OptionalLong.of(NOW - 60_000)));
-        assertEquals(ofDays(400).plusHours(1), afterNow(OptionalLong.of(NOW + ofDays(400).toMillis())));
-        assertEquals(ofDays(-2).minusMinutes(1), afterNow(OptionalLong.of(NOW - ofDays(3).toMillis())));
+        assertEquals(
+                ofDays(400).plusHours(1),
+                afterNow(OptionalLong.of(NOW + ofDays(400).toMillis())));
+        assertEquals(
+                ofDays(-2).minusMinutes(1),
+                afterNow(OptionalLong.of(NOW - ofDays(3).toMillis())));
     }
 
     private static Duration afterNow(OptionalLong ledgerMillis) {

@@ -10,6 +10,8 @@ class TimeAlarmTest {
     void ledgerTimeThatIsMoreThanTenSecondsAheadRaisesIt() {
         assertEquals(List.of(), Alarm.ofTime(0, 1_000_000));
         assertEquals(List.of(), Alarm.ofTime(1_010_000, 1_000_000));
-        assertEquals(Alarm.Code.TIME_AHEAD, Alarm.ofTime(1_010_001, 1_000_000).getFirst().code());
+        assertEquals(
+                Alarm.Code.TIME_AHEAD,
+                Alarm.ofTime(1_010_001, 1_000_000).getFirst().code());
     }
 }

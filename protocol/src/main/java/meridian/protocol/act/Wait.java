@@ -10,8 +10,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
 /// A member's word, under its identity key: "Since this block, ledger time has stood still for this long by my
-/// monotonic
-/// clock, beyond what its blocks count for."
+/// monotonic clock, beyond what its blocks count for."
 public record Wait(String node, long epoch, Moment since, int millis) implements Signable {
     /// Not yet known to be valid.
     public record Signed(Wait statement, Signature signature) implements Writable {

@@ -45,9 +45,8 @@ final class Readings {
         if (!reading.equals(bySeat.get(seat)) && reading.isValid(domain, committee)) bySeat.put(seat, reading);
     }
 
-    /// A quorum's readings that allow a block of this height and time, if there are that many. They stay the same for
-    /// as
-    /// long as they will do, since the signing record stores each change.
+    /// A quorum's readings that allow a block of this height and time, if there are that many. They stay the
+    /// same for as long as they will do, since the signing record stores each change.
     @Nullable
     Clocks allowing(long height, long timeMillis) {
         if (last != null && last.allow(height, timeMillis)) return last;

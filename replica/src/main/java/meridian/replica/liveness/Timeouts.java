@@ -76,8 +76,8 @@ public final class Timeouts {
         return timing.nanos(Span.BASE_TIMEOUT) + 2 * roundTripNanos + 4 * syncNanos();
     }
 
-    /// Otherwise f+1 members with quick disks would end views that the rest, whom the quorum needs, were about to
-    /// finish.
+    /// Otherwise f+1 members with quick disks would end views that the rest, whom the quorum needs, were about
+    /// to finish.
     private long syncNanos() {
         return Math.max(load.syncNanos(), othersSyncNanos);
     }

@@ -57,10 +57,9 @@ public final class Reports {
         }
     }
 
-    /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end then
-    /// has an earlier date than that, and the others are measured against it. This catches files that were mixed
-    up.
-    /// No bank signs a plan without its own present report, so a false date gains a liar nothing.
+    /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end
+    /// then has an earlier date than that, and the others are measured against it. This catches files that were
+    /// mixed up. No bank signs a plan without its own present report, so a false date gains a liar nothing.
     private long earliestMillis(long stoppedMillis) {
         long byLedger = stoppedMillis - CLOCK_SLACK_MILLIS;
         return reports.stream()

@@ -7,16 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import meridian.protocol.act.Change;
-import meridian.protocol.act.Proposal;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.simulation.Consortium;
-import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
-import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
 
 /// Every clock was two hours fast for a second, so ledger time now stands still.
@@ -40,7 +35,9 @@ class TimeAheadTest {
         long stillMillis = ledgerMillis(consortium);
         for (SimNode dead : consortium.members()) {
             dead.kill();
-            consortium.within(ofSeconds(15)).await("its swap", () -> !consortium.roster().isSeated(dead.name()));
+            consortium
+                    .within(ofSeconds(15))
+                    .await("its swap", () -> !consortium.roster().isSeated(dead.name()));
             assertServes(consortium);
         }
         assertEquals(stillMillis, ledgerMillis(consortium));
@@ -65,6 +62,10 @@ class TimeAheadTest {
         var consortium = Simulation.withSeed(1).cores(4).start();
         SimNode fast = consortium.members().getLast();
         fast.setClockError(ofHours(2));
-        Plots.enact(consortium, fast, new Change.SetParameter(Parameter.SILENCE_MILLIS, 7000), consortium.roster().banks());
+        Plots.enact(
+                consortium,
+                fast,
+                new Change.SetParameter(Parameter.SILENCE_MILLIS, 7000),
+                consortium.roster().banks());
     }
 }
