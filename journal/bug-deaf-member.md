@@ -7,7 +7,8 @@
 **Cause.** Its heartbeats still arrived. It could not know that it was behind, so it did not ask to be skipped, and nobody may demote a
 leader that never had the block to build on.
 
-**Fix.** A member that hears fewer than a quorum asks to be skipped.
+**Fix.** A member that hears fewer than a quorum asks to be skipped, and says that it cannot lead. The first alone passed in the simulator
+and failed on a busy machine: there every member asked to be skipped, and the turn went to any that could lead.
 
 **Test.** `DeafMemberTest`, which failed before.
 

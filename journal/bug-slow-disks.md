@@ -9,9 +9,11 @@ disks did better.
 about to finish.
 
 **Fix.** Heartbeats give the sender's sync time, or the age of the sync under way if that is more. The timeout allows for the quickest
-quorum's, as it does for round trips. A member whose sync has run for 2 s also asks to be skipped.
+quorum's, as it does for round trips. Where disks are slow it allows six syncs and not four, since a view's first block also waits for the claim to lead. A member whose sync has run for 2 s also asks to be skipped.
 
 **Test.** `SlowDisksTest`, in which ten views ended in 20 s before.
 
-**Cost.** Eight bytes in a heartbeat. Liars can stretch the timeout to about 8 s, but only while the quorum needs them, when they
+**Cost.** Eight bytes in a heartbeat. Liars can stretch the timeout to about 12 s, but only while the quorum needs them, when they
 could stop it anyway.
+
+**Failed attempt.** A member first asked to be skipped after 300 ms in a sync. With four slow disks that build had seven view changes in 40 s.

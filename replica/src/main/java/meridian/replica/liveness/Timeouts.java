@@ -72,8 +72,10 @@ public final class Timeouts {
         return allowing(load.isCongested(nowNanos) ? Math.max(nanos, timing.nanos(Span.MAX_TIMEOUT)) : nanos, nowNanos);
     }
 
+    /// A vote and a lock take a sync each, and each may wait for one that is under way. So may the claim to lead a
+    /// new view, which the base covers unless disks are slow.
     private long measuredNanos() {
-        return timing.nanos(Span.BASE_TIMEOUT) + 2 * roundTripNanos + 4 * syncNanos();
+        return Math.max(timing.nanos(Span.BASE_TIMEOUT), 2 * syncNanos()) + 2 * roundTripNanos + 4 * syncNanos();
     }
 
     /// Otherwise f+1 members with quick disks would end views that the rest, whom the quorum needs, were about

@@ -67,7 +67,7 @@ final class StandstillWatch {
     Optional<Act.Standstill> plan(Membership.Current now) {
         int needed = now.roster().committee().faults() + 1;
         List<Wait.Signed> longest = latest.values().stream()
-                .sorted(Comparator.comparing(
+                .sorted(Comparator.comparingInt(
                                 (Wait.Signed signed) -> -signed.statement().millis())
                         .thenComparing(signed -> signed.statement().node()))
                 .filter(signed -> now.state().counts(signed, now.next()))

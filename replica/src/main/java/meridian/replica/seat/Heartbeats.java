@@ -69,6 +69,8 @@ final class Heartbeats {
         }
         turns.heard(seat.index(), skips, nowNanos);
         ClockReading reading = consensus.readClock();
+        // Where all ask to be skipped, the turn goes to any that can lead.
+        int windowBytes = canLead() && hearsAQuorum() ? pace.windowBytes() : 0;
         // The sync under way shows at once that a disk has become slow, which the average takes many views to learn.
         long syncNanos = Math.max(guard.syncs().usualNanos(), guard.syncs().runningNanos(nowNanos));
         for (int member = 0; member < seat.committee().size(); member++) {
@@ -80,7 +82,7 @@ final class Heartbeats {
                             consensus.view(),
                             doubt,
                             skips,
-                            canLead() ? pace.windowBytes() : 0,
+                            windowBytes,
                             tree.certifiedHeight(),
                             nowNanos,
                             node.health().echoNanos(seat.peer(member), nowNanos),
@@ -149,7 +151,9 @@ final class Heartbeats {
 
     /// Whether some member cannot lead in this view, and so perhaps cannot vote in it either.
     boolean isAnyLeftOut() {
-        return !canLead() || latest().values().stream().anyMatch(heartbeat -> heartbeat.windowBytes() == 0);
+        return !canLead()
+                || latest().values().stream()
+                        .anyMatch(heartbeat -> heartbeat.view() == consensus.view() && heartbeat.windowBytes() == 0);
     }
 
     /// Whether this node could vote again in another view, but not in this one.

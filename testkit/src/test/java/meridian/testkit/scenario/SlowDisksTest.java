@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import meridian.replica.seat.OrderingSettings;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -11,8 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /// Timeouts allow for the disks that the quorum needs. Four members have no standby.
 class SlowDisksTest {
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(4).banks(2).start();
+    /// Each new segment takes several syncs, so they have their real size.
+    private final Consortium consortium = Simulation.withSeed(1)
+            .cores(4)
+            .banks(2)
+            .tuned(tuning ->
+                    tuning.with(OrderingSettings.DEFAULT.with(tuning.ordering().timing())))
+            .start();
     private final List<SimNode> members = consortium.members();
 
     @Test

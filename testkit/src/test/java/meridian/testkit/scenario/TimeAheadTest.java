@@ -44,7 +44,7 @@ class TimeAheadTest {
     }
 
     @Test
-    void aFifthNewKeyComesAfterTheUsualHalfMinuteAndNoSooner() {
+    void aFifthNewKeyComesWithinAMinuteAndNoSoonerThanUsual() {
         var consortium = aheadWith(0);
         SimNode node = consortium.members().getLast();
         Duration first = consortium.now();
@@ -52,7 +52,7 @@ class TimeAheadTest {
             int fences = key;
             node.wipe();
             node.start();
-            consortium.within(ofSeconds(35)).await("its key", () -> node.fences() == fences && node.isVoting());
+            consortium.within(ofSeconds(50)).await("its key", () -> node.fences() == fences && node.isVoting());
         }
         assertFalse(consortium.now().minus(first).compareTo(ofSeconds(30)) < 0);
     }
