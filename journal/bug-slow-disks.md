@@ -16,4 +16,7 @@ quorum's, as it does for round trips. Where disks are slow it allows six syncs a
 **Cost.** Eight bytes in a heartbeat. Liars can stretch the timeout to about 12 s, but only while the quorum needs them, when they
 could stop it anyway.
 
-**Failed attempt.** A member first asked to be skipped after 300 ms in a sync. With four slow disks that build had seven view changes in 40 s.
+**Wrong guess.** On real processes the control with four slow disks then did worse than before, and we blamed the wish to be skipped, which
+at first came after 300 ms. The cause was new: the signing record had begun to store the other members' last votes four times a second,
+and with syncs over 500 ms those syncs piled up in front of the votes without bound. At most one now waits, and it rides on a vote's
+sync if one is queued. `SlowDisksTest` fails without that too.

@@ -5,6 +5,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -51,6 +52,7 @@ public final class Journal implements Records {
     private final Loop copying;
     private final Annals annals;
     private final Contents contents = new Contents();
+    private final AtomicReference<@Nullable List<Sighting>> unkept = new AtomicReference<>();
     private final SyncTimes syncs = new SyncTimes();
     private final SignatureScheme scheme;
     private final int segmentBytes;
@@ -175,10 +177,13 @@ public final class Journal implements Records {
         });
     }
 
-    /// Stores them with the next sync. If none has come by the next call, that makes one.
+    /// Stores them with the next sync. If none has come by the next call, that makes one. Calls that find
+    /// the loop busy count as one, or on a slow disk their syncs would pile up in front of the votes.
     void keepSightings(List<Sighting> newest) {
+        if (unkept.getAndSet(newest) != null) return;
         onDisk(() -> {
-            if (record().keep(newest) && !releasing) releaseSome();
+            List<Sighting> latestSeen = Objects.requireNonNull(unkept.getAndSet(null));
+            if (record().keep(latestSeen, !waiting.isEmpty()) && !releasing) releaseSome();
         });
     }
 

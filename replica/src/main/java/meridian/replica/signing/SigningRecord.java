@@ -268,8 +268,8 @@ public final class SigningRecord {
     }
 
     /// Has the next sync store these. If the last ones are still waiting for that, it syncs now, and says so.
-    boolean keep(List<Sighting> newest) {
-        boolean isOverdue = areSightingsUnwritten();
+    boolean keep(List<Sighting> newest, boolean isSyncQueued) {
+        boolean isOverdue = areSightingsUnwritten() && !isSyncQueued;
         if (!newest.equals(sightings)) {
             sightings = newest;
             sightingsPosition = Long.MAX_VALUE;
