@@ -86,8 +86,9 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         }
     }
 
-    Act.Governance signed(Change.Own change) {
-        Proposal proposal = ProposalFile.propose(change, LIFE_OF_OWN_ACT);
+    Act.Governance signed(Change.Own change) throws IOException {
+        Proposal proposal =
+                ProposalFile.propose(change, Expiry.after(LIFE_OF_OWN_ACT, Proposal.MAX_LIFE_OF_OWN_ACT, cluster));
         return new Act.Governance(proposal, List.of(approve(proposal)));
     }
 }

@@ -4,7 +4,6 @@ import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,9 +35,8 @@ record ProposalFile(
     private static final String FIRST_FORMAT = "meridian-proposal/1";
     private static final String DESCRIPTION_SIGNATURE = "description_signature";
 
-    static Proposal propose(Change change, Duration life) {
-        return new Proposal(
-                new SecureRandom().nextLong(), Instant.now().plus(life).toEpochMilli(), change);
+    static Proposal propose(Change change, long expiresMillis) {
+        return new Proposal(new SecureRandom().nextLong(), expiresMillis, change);
     }
 
     static ProposalFile read(Path file, SigningDomain domain) {

@@ -149,7 +149,7 @@ public final class ProposeCommand extends CommandGroup {
             Review.check(change, dir.open());
             var file = new ProposalFile(
                     dir.open().genesis().hash(),
-                    ProposalFile.propose(change, Duration.ofDays(days)),
+                    ProposalFile.propose(change, Expiry.after(Duration.ofDays(days), Proposal.MAX_LIFE, dir.open())),
                     descriptionSignature,
                     List.of());
             Terminal.note("Proposing to " + change.describe());
