@@ -1,10 +1,13 @@
 package meridian.node;
 
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import meridian.node.hashing.VectorHashing;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Role;
+import meridian.replica.follower.Departure;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
 import meridian.server.process.OwnClasses;
@@ -14,6 +17,8 @@ import meridian.transport.process.Fatal;
 
 /// Runs a node of any role until it is killed, or until it must stop.
 public final class NodeMain {
+    private static final System.Logger LOG = System.getLogger(NodeMain.class.getName());
+
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -35,8 +40,23 @@ public final class NodeMain {
             VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
-            var _ = NodeProcess.start(settings, genesis, ports.apply(settings, genesis), Fatal::stop);
+            start(settings, genesis, ports.apply(settings, genesis));
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
         });
+    }
+
+    /// A node that leaves an abandoned branch starts again in this process, which nobody may be supervising.
+    private static void start(NodeSettings settings, Genesis genesis, Ports ports) {
+        AbandonedBranch.setAside(settings.data());
+        var departed = new CompletableFuture<Void>();
+        NodeProcess node = NodeProcess.start(settings, genesis, ports, cause -> {
+            if (cause.equals(Departure.CAUSE)) departed.complete(null);
+            else Fatal.stop(cause);
+        });
+        var _ = departed.thenRun(() -> Thread.ofPlatform().name("departure").start(() -> {
+            LOG.log(Level.WARNING, "starting again: " + Departure.CAUSE);
+            node.close();
+            start(settings, genesis, ports);
+        }));
     }
 }

@@ -206,6 +206,11 @@ public final class Replica implements Part {
         }
 
         @Override
+        public void contradicted(Divergence divergence) {
+            accountability.diverged(divergence);
+        }
+
+        @Override
         public void diverged(Divergence divergence) {
             accountability.diverged(divergence);
         }

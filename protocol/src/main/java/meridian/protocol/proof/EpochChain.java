@@ -9,6 +9,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
@@ -112,6 +113,49 @@ public final class EpochChain {
         return handoversFrom(epoch).stream().anyMatch(Handover.Restarted.class::isInstance);
     }
 
+    /// The end of the first restart at or above this height. Below it a certificate may be of a branch that the banks
+    /// abandoned, so only what lies in this end's history is true.
+    public @Nullable Certificate<Commit> restartOver(long height) {
+        Certificate<Commit> first = null;
+        for (Handover handover : handovers.reversed()) {
+            if (handover.last().height() < height) break;
+            if (completesRestart(handover)) first = handover.certificate();
+        }
+        return first;
+    }
+
+    /// Whether a valid anchor is of the kind that its height needs: see [#restartOver].
+    public boolean isTrusted(Anchor anchor) {
+        Certificate<Commit> end = restartOver(anchor.commit().height());
+        return end == null || end.statement().equals(anchor.certificate().statement());
+    }
+
+    /// Whether a restart has ended the commit's epoch, or a later one, at or below its height and with another result.
+    public boolean voids(Commit commit) {
+        return handoversFrom(commit.epoch()).stream()
+                .filter(Handover.Restarted.class::isInstance)
+                .map(Handover::last)
+                .anyMatch(end -> end.height() <= commit.height() && !end.equals(commit));
+    }
+
+    /// Whether this chain knows of more restarts than the other, or of as many and of more epochs.
+    public boolean supersedes(EpochChain other) {
+        if (current().equals(other.current())) return false;
+        int byRestarts = Long.compare(restarts(), other.restarts());
+        return byRestarts > 0 || (byRestarts == 0 && epoch() > other.epoch());
+    }
+
+    /// The last epoch to which both chains lead by the same handovers.
+    public long lastSharedEpoch(EpochChain other) {
+        int shared = 0;
+        while (shared < Math.min(handovers.size(), other.handovers.size())
+                && handovers
+                        .get(shared)
+                        .last()
+                        .equals(other.handovers.get(shared).last())) shared++;
+        return founding.epoch() + shared;
+    }
+
     /// What a receipt must carry beside this valid certificate. One without signatures needs its restart too.
     public List<Handover> handoversFor(Certificate<Commit> certificate) {
         Commit commit = certificate.statement();
@@ -179,6 +223,35 @@ public final class EpochChain {
             }
         }
         return longer.size() == handovers.size() ? this : chain;
+    }
+
+    /// Like [#extend], but handovers that lead to a restart overrule those of a branch that it abandoned.
+    ///
+    /// @param trusted a roster that the caller has from elsewhere. More than a third of its banks must have signed
+    ///     it, or the keys of a retired committee could certify banks of their own, and so undo all since
+    public EpochChain overrule(List<Handover> more, Roster trusted) {
+        for (Handover handover : more) {
+            long epoch = handover.last().epoch();
+            Handover known = endOf(epoch);
+            if (known == null || known.last().equals(handover.last()) || wasRestartedSince(epoch)) continue;
+            EpochChain rival = new EpochChain(domain, founding, handoversTo(epoch)).extend(more);
+            boolean isOrdered = rival.handoversFrom(epoch).stream()
+                    .anyMatch(end -> end instanceof Handover.Restarted ordered
+                            && completesRestart(ordered)
+                            && ordered.restart().isBackedBy(trusted, domain));
+            if (isOrdered) return rival;
+            break;
+        }
+        return extend(more);
+    }
+
+    private long restarts() {
+        return handovers.stream().filter(EpochChain::completesRestart).count();
+    }
+
+    private static boolean completesRestart(Handover handover) {
+        return handover instanceof Handover.Restarted(var restart, int step)
+                && step == restart.order().ends().size() - 1;
     }
 
     private void requireSuccessor(Handover handover) {

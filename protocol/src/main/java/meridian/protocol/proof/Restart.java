@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
@@ -75,6 +76,17 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
                         < order.ends().getFirst().height(),
                 "the restart leaves out a certified height");
         Approval.requireConsortium(order, approvals, roster, chain.domain());
+    }
+
+    /// Whether more than a third of another roster's banks have signed, so that an honest one is among them.
+    boolean isBackedBy(Roster roster, SigningDomain domain) {
+        var active = roster.banks().stream().filter(bank -> !bank.suspended()).toList();
+        long signers = active.stream()
+                .filter(bank -> approvals.stream()
+                        .anyMatch(approval -> approval.bank().equals(bank.name())
+                                && domain.verify(bank.governanceKey(), order, approval.signature())))
+                .count();
+        return 3 * signers > active.size();
     }
 
     public static Restart read(Reader in) {

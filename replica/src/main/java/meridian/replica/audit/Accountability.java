@@ -179,7 +179,8 @@ public final class Accountability implements Part {
                 own != null && certificate != null && certificate.statement().height() == own.height()
                         ? Faults.ofResult(own, certificate.statement())
                         : "executing the blocks up to it gives another result";
-        loop.post(() -> raise(Alarm.of(divergence.height(), fault, certificate, epochs)));
+        loop.post(() ->
+                raise(Alarm.of(divergence.height(), fault, certificate, epochs).ofRivalIn(divergence.forkEpoch())));
     }
 
     public void accuse(Misbehaviour proof) {

@@ -85,6 +85,7 @@ final class Backfill {
                 if (held == null && own.height() >= lowestWanted.getAsLong()) return;
                 if (held != null
                         && held.commit().epoch() == own.epoch()
+                        && !context.follower().epochs().wasRestartedSince(own.epoch())
                         && !held.commit().equals(own))
                     context.follower().diverge(new Divergence(own.height(), held.certificate(), own));
                 store.loop().post(() -> signed.remove(own));
@@ -109,11 +110,9 @@ final class Backfill {
             int bytes = message.sizeBytes();
             pageHeights = Math.clamp((long) PAGE_BYTES * blocks.size() / bytes, FEWEST_HEIGHTS, MOST_HEIGHTS);
             store.loop().post(() -> {
-                // Both sides are certified, so more than f members have lied, and a state transfer has hidden the fork.
+                // Both sides are certified, so a state transfer has hidden a fork.
                 if (!store.fitsBetweenNeighbours(blocks)) {
-                    context.follower()
-                            .diverge(new Divergence(
-                                    message.first(), message.anchor().certificate(), null));
+                    context.follower().misfit(message.first(), message.anchor().certificate(), null);
                     return;
                 }
                 store.backfill(blocks);

@@ -154,9 +154,18 @@ final class BlockServer {
 
     private Optional<Blocks> send(WantBlocks request, ChainView chain, List<Peer.Node> askers) {
         Optional<Blocks> blocks = read(request, chain);
-        FollowMessage reply = blocks.isPresent() ? blocks.get() : new NoBlocks(request.first(), false);
+        FollowMessage reply =
+                blocks.isPresent() ? blocks.get() : new NoBlocks(request.first(), isShortOfRestart(request, chain));
         context.platform().network().broadcast(askers, reply);
         return blocks;
+    }
+
+    /// It can prove such blocks once it has reached the restart itself, so they are not gone.
+    private boolean isShortOfRestart(WantBlocks request, ChainView chain) {
+        var restart = context.follower().epochs().restartOver(request.first());
+        return restart != null
+                && request.first() <= chain.newestHeight()
+                && chain.newestHeight() < restart.statement().height();
     }
 
     private Optional<Blocks> read(WantBlocks request, ChainView chain) {
@@ -173,7 +182,7 @@ final class BlockServer {
         if (records.isEmpty()) return Optional.empty();
         long reached = first + records.size() - 1;
         var handovers = context.handoversFrom(request.epoch());
-        return chain.anchor(reached)
+        return context.anchor(chain, reached)
                 .map(anchor -> new Blocks(first, request.follows(), reached < last, handovers, records, anchor));
     }
 }

@@ -252,7 +252,7 @@ public final class Catchup implements Part {
         try {
             EpochChain epochs = follower.adopt(offer.handovers());
             Certificate<Commit> newest = offer.newest();
-            if (newest != null && offer.height() > status().targetHeight()) {
+            if (newest != null && isNews(newest.statement())) {
                 // More handovers than one offer holds lie between. The next probe asks for them.
                 if (newest.statement().epoch() > epochs.epoch()) return;
                 fetcher.aimAt(epochs.verify(newest));
@@ -262,6 +262,7 @@ public final class Catchup implements Part {
             if (offer.pledge() != null) keeper.onPledge(from, offer.pledge());
         } catch (MalformedException e) {
             sources.shunned().forLie(from, e);
+            sources.doubtEpochs(from);
             return;
         }
         if (!follower.status().isFollowing())
@@ -270,6 +271,11 @@ public final class Catchup implements Part {
         countConfirmations();
         fetcher.onOffer(from, offer.height());
         follower.snapshots().loop().post(() -> transfer.onOffer(from, offer.snapshots()));
+    }
+
+    private boolean isNews(Commit commit) {
+        return commit.height() > follower.status().certifiedHeight()
+                && fetcher.target().isBelow(commit);
     }
 
     private void onBlocks(Peer.Node from, FollowMessage.Blocks blocks) {

@@ -2,14 +2,20 @@ package meridian.replica.catchup;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.follower.FollowerStatus;
 import meridian.replica.port.Platform;
+import meridian.replica.storage.Anchors;
+import meridian.replica.storage.ChainView;
 
 /// What every part of catching up needs to know about its own node. Any loop may use it.
 final class Context {
@@ -94,6 +100,12 @@ final class Context {
     /// One message's worth of what a peer in `epoch` lacks.
     List<Handover> handoversFrom(long epoch) {
         return follower.epochs().pageFrom(epoch);
+    }
+
+    /// Proves a stored height to a peer, from the restart above it if there is one.
+    Optional<Anchor> anchor(ChainView chain, long height) {
+        Certificate<Commit> restart = follower.epochs().restartOver(height);
+        return restart == null ? chain.anchor(height) : Anchors.under(chain.blocks(), height, restart);
     }
 
     void send(Peer.Node to, FollowMessage message) {

@@ -49,6 +49,7 @@ final class RunVerifier {
         Anchor anchor = message.anchor();
         EpochChain epochs = context.follower().adopt(message.handovers());
         epochs.verify(anchor.certificate());
+        require(epochs.isTrusted(anchor), "the blocks are not proved from the restart above them");
         List<byte[]> records = message.records().stream().map(Bytes::array).toList();
         List<StoredBlock> blocks = StoredBlock.decodeAll(records, context.platform());
         require(blocks.getFirst().height() == message.first(), "the blocks begin at another height");
@@ -57,7 +58,8 @@ final class RunVerifier {
         return StoredBlock.checkAll(blocks, context.platform(), block -> {
             Certificate<Commit> certificate = block.certificate();
             if (certificate == null || certificate.equals(anchor.certificate())) return check.apply(block);
-            if (!everyCertificate && !block.commit().endsEpoch()) return check.apply(block.withCertificate(null));
+            boolean isNeeded = block.commit().endsEpoch() || block.height() == message.last();
+            if (!everyCertificate && !isNeeded) return check.apply(block.withCertificate(null));
             epochs.verify(certificate);
             return check.apply(block);
         });

@@ -27,7 +27,9 @@ final class SnapshotServer {
     void onRequest(Peer.Node from, WantManifest request) {
         submit(from, () -> {
             var head = store.serve(request.height()).map(SnapshotFile::manifest);
-            reply(from, request.height(), head);
+            if (head.isEmpty()
+                    || context.follower().epochs().isTrusted(head.get().anchor())) reply(from, request.height(), head);
+            else replyFromRestart(from, head.get());
             return head.map(manifest -> manifest.content().size()).orElse(0);
         });
     }
@@ -38,6 +40,18 @@ final class SnapshotServer {
             reply(from, request.height(), bytes.map(b -> new Chunk(request.height(), request.index(), new Bytes(b))));
             return bytes.map(b -> b.length).orElse(0);
         });
+    }
+
+    /// The snapshot is older than a restart, which its own certificate knows nothing of.
+    private void replyFromRestart(Peer.Node to, FollowMessage.Manifest head) {
+        context.follower()
+                .withChain(
+                        head.height(),
+                        chain -> reply(
+                                to,
+                                head.height(),
+                                context.anchor(chain, head.height())
+                                        .map(anchor -> new FollowMessage.Manifest(anchor, head.content()))));
     }
 
     private void submit(Peer.Node from, IntSupplier answer) {

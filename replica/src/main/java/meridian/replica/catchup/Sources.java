@@ -1,12 +1,15 @@
 package meridian.replica.catchup;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Probe;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.EpochChain;
 import org.jspecify.annotations.Nullable;
 
 /// What this node has heard of its peers, and which of them to take blocks from. On the catch-up loop.
@@ -23,6 +26,7 @@ final class Sources {
     private final Loop loop;
     private final Map<Peer.Node, Asked> asked = new HashMap<>();
     private final Map<Peer.Node, Heard> heard = new HashMap<>();
+    private final Set<Peer.Node> doubted = new HashSet<>();
     private final Shunned shunned;
     private int nextProbe;
 
@@ -41,7 +45,17 @@ final class Sources {
         Asked last = asked.get(peer);
         if (last != null && loop.nanoTime() - last.nanos() < context.patienceNanos() / 4) return;
         asked.put(peer, new Asked(context.status().certifiedHeight(), loop.nanoTime(), true));
-        context.send(peer, new Probe(context.epoch()));
+        context.send(peer, new Probe(doubted.remove(peer) ? earlierEpoch() : context.epoch()));
+    }
+
+    /// The peer's offer did not fit this node's handovers, which a restart may have overruled. So the next probe asks
+    /// for those that this node believes it has.
+    void doubtEpochs(Peer.Node peer) {
+        doubted.add(peer);
+    }
+
+    private long earlierEpoch() {
+        return Math.max(0, context.epoch() - EpochChain.PAGE / 2);
     }
 
     /// Asks the next `count` of the candidates, in turn.

@@ -191,6 +191,9 @@ final class StateTransfer {
 
     private Manifest check(FollowMessage.Manifest head) {
         context.follower().verify(head.anchor());
+        MalformedException.require(
+                context.follower().epochs().isTrusted(head.anchor()),
+                "the snapshot is not proved from the restart above it");
         Manifest manifest = context.follower().manifestIn(head);
         // No certificate covers the level, and under a false one every honest chunk would fail its check.
         MalformedException.require(

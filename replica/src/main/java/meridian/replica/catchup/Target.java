@@ -5,13 +5,18 @@ import meridian.protocol.vote.Commit;
 import meridian.replica.follower.FollowerStatus;
 
 /// The highest commit that this node has seen a valid certificate for. No peer's word can raise it.
-record Target(long height, long timeMillis) {
-    static final Target NONE = new Target(0, 0);
+record Target(long epoch, long height, long timeMillis) {
+    static final Target NONE = new Target(0, 0, 0);
 
     private static final long FAR_MILLIS = Duration.ofSeconds(2).toMillis();
 
     Target raisedTo(Commit certified) {
-        return certified.height() > height ? new Target(certified.height(), certified.timeMillis()) : this;
+        return isBelow(certified) ? new Target(certified.epoch(), certified.height(), certified.timeMillis()) : this;
+    }
+
+    /// After a restart, a later epoch may have a lower height.
+    boolean isBelow(Commit commit) {
+        return commit.epoch() == epoch ? commit.height() > height : commit.epoch() > epoch;
     }
 
     boolean isFarAheadOf(Commit commit) {

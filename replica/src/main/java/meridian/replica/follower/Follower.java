@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SignatureScheme;
@@ -16,6 +17,7 @@ import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.roster.Node;
@@ -54,7 +56,9 @@ public final class Follower implements Part {
     private final Pipeline pipeline;
     private final Recovery recovery;
     private final FirstLoad firstLoad;
+    private final Departure departure;
     private volatile boolean defersSnapshots;
+    private boolean rehearses;
 
     /// The height of a snapshot that waits to be loaded. The blocks that wait ahead of it are passed over.
     private volatile long jumpHeight;
@@ -77,6 +81,7 @@ public final class Follower implements Part {
         loop = platform.loop("execution");
         epochs = new AtomicReference<>(EpochChain.of(genesis, scheme));
         blocks = new BlockStore(platform, settings.storage(), this::onDurable);
+        departure = new Departure(platform, blocks);
         archive = new Archive(platform, blocks);
         snapshots = new SnapshotStore(platform, head -> Work.of(manifestIn(head)));
         pipeline = new Pipeline(this, new Snapshotter(platform, this), listeners);
@@ -95,6 +100,12 @@ public final class Follower implements Part {
     /// Lets a standby put off loading its state until the ledger runs: see [FirstLoad]. Call before [#start].
     public void loadOnDemand() {
         firstLoad.allowWaiting();
+    }
+
+    /// Has it execute whatever it is handed, and draw no conclusion from the handovers that it knows, which the restart
+    /// under rehearsal may overrule. Call before [#start].
+    public void rehearse() {
+        rehearses = true;
     }
 
     /// A peer has answered, with a recent certificate or with none.
@@ -167,6 +178,14 @@ public final class Follower implements Part {
         defersSnapshots = defers;
     }
 
+    /// A block that is proved to be in the ledger does not fit those that this node has stored.
+    ///
+    /// @param voucher the certificate that proves it
+    /// @param own the result that it contradicts, if known
+    public void misfit(long height, Certificate<Commit> voucher, @Nullable Commit own) {
+        execute(() -> pipeline.misfit(height, voucher, own, true));
+    }
+
     /// Raises the alarm and stops the pipeline for good.
     public void diverge(Divergence divergence) {
         execute(() -> pipeline.diverge(divergence));
@@ -182,12 +201,42 @@ public final class Follower implements Part {
         blocks.loop().post(() -> task.accept(blocks));
     }
 
-    /// Follows handovers from anyone, stores the new ones, and returns the longest chain known.
+    /// Follows handovers from anyone, stores the new ones, and returns the best chain known.
     ///
-    /// @throws MalformedException if one is invalid
+    /// @throws MalformedException if one is invalid, or ends an epoch that this node's own blocks continue
     public EpochChain adopt(List<Handover> handovers) {
-        if (!handovers.isEmpty()) learn(epochs().extend(handovers));
+        if (handovers.isEmpty()) return epochs();
+        EpochChain known = epochs();
+        FollowerStatus status = status();
+        // Until the state is loaded the roster is that of the genesis, whose keys may long be retired.
+        EpochChain chain = status.phase() == FollowerStatus.Phase.LOADING
+                ? known.extend(handovers)
+                : known.overrule(handovers, status.roster());
+        if (chain.endOf(known.epoch()) instanceof Handover.Certified(var end)
+                && !chain.wasRestartedSince(known.epoch())) requireNotPassed(end);
+        learn(chain);
         return epochs();
+    }
+
+    private void requireNotPassed(Certificate<Commit> end) {
+        Commit rival = end.statement();
+        if (ownTips()
+                .noneMatch(own -> own.epoch() == rival.epoch() && own.height() >= rival.height() && !own.equals(rival)))
+            return;
+        withChain(rival.height(), chain -> {
+            Commit own =
+                    chain.resultsAt(rival.height()).map(BlockResults::commit).orElse(null);
+            var fork = new Divergence(rival.height(), end, own, rival.epoch());
+            execute(() -> listeners.forEach(listener -> listener.contradicted(fork)));
+        });
+        throw new MalformedException("its handover at height " + rival.height() + " is of another branch");
+    }
+
+    /// The highest certified results of the state and of the block log. Either may be ahead.
+    private Stream<Commit> ownTips() {
+        return Stream.concat(
+                Stream.ofNullable(status().certified()),
+                Stream.ofNullable(blocks.holdings().newest()).map(Certificate::statement));
     }
 
     /// Checks the signatures of an anchor's certificate.
@@ -261,6 +310,14 @@ public final class Follower implements Part {
         return defersSnapshots;
     }
 
+    boolean rehearses() {
+        return rehearses;
+    }
+
+    Departure departure() {
+        return departure;
+    }
+
     StateReads reads() {
         return pipeline.reads();
     }
@@ -283,11 +340,33 @@ public final class Follower implements Part {
     }
 
     private void learn(EpochChain chain) {
-        EpochChain before = epochs.getAndUpdate(known -> chain.epoch() > known.epoch() ? chain : known);
-        if (chain.epoch() <= before.epoch()) return;
+        EpochChain before = epochs.getAndUpdate(known -> chain.supersedes(known) ? chain : known);
+        if (!chain.supersedes(before)) return;
+        long shared = chain.lastSharedEpoch(before);
+        if (!rehearses && chain.wasRestartedSince(shared) && departs(chain, before.endOf(shared))) return;
         withBlocks(store -> store.learn(chain));
         blocks.loop().post(firstLoad::learntHandover);
-        execute(pipeline::takeKnownHandover);
+        execute(pipeline::learntHandover);
+    }
+
+    /// Leaves the node's branch if a restart that it has just learnt of shows that it must.
+    ///
+    /// @param overruled the first of the handovers that the restart has replaced, if any
+    private boolean departs(EpochChain chain, @Nullable Handover overruled) {
+        Commit voided = ownTips()
+                .filter(own -> chain.voids(own)
+                        || (overruled != null
+                                && (own.equals(overruled.last())
+                                        || own.epoch() > overruled.last().epoch())))
+                .findFirst()
+                .orElse(null);
+        if (voided != null) {
+            long epoch = overruled == null ? voided.epoch() : overruled.last().epoch();
+            departure.abandonStored(chain, () -> diverge(new Divergence(voided.height(), null, voided, epoch)));
+        } else if (overruled != null) {
+            departure.forgetUnstored(chain);
+        }
+        return voided != null || overruled != null;
     }
 
     private void onDurable(long height) {

@@ -29,6 +29,9 @@ public interface FollowerListener {
     /// A restart will reach at least this height, with its proof, from this node's own disk.
     default void durable(long height) {}
 
+    /// A certificate of another branch was turned away. The pipeline goes on with its own.
+    default void contradicted(Divergence divergence) {}
+
     /// The pipeline has stopped for good, and answers no more reads.
     default void diverged(Divergence divergence) {}
 }

@@ -2,6 +2,8 @@ package meridian.replica.follower;
 
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +13,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Block;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -48,6 +52,8 @@ final class Pipeline {
 
     private @Nullable Commit certified;
     private volatile FollowerStatus status;
+    /// Whether it stopped at a fork that a restart had settled already, so that starting again would not help.
+    private boolean isStoppedForGood;
 
     Pipeline(Follower follower, Snapshotter snapshotter, List<FollowerListener> listeners) {
         this.follower = follower;
@@ -93,11 +99,21 @@ final class Pipeline {
         takeKnownHandover();
     }
 
+    /// A node that stopped at a fork tries again once a restart has chosen a branch.
+    void learntHandover() {
+        Divergence stop = status.divergence();
+        if (stop != null && stop.forkEpoch() != 0 && follower.epochs().wasRestartedSince(stop.forkEpoch())) {
+            if (!isStoppedForGood) follower.departure().forgetUnstored(follower.epochs());
+        } else {
+            takeKnownHandover();
+        }
+    }
+
     /// A handover can be stored, or learnt from a peer, without the blocks that lead to it. It certifies them all the
     /// same, and its committee may no longer have a quorum to do that again.
-    void takeKnownHandover() {
+    private void takeKnownHandover() {
         Commit last = ledger == null ? null : certified;
-        if (last == null) return;
+        if (last == null || follower.rehearses()) return;
         long epoch = last.endsEpoch() ? last.epoch() + 1 : last.epoch();
         if (follower.epochs().endOf(epoch) instanceof Handover.Certified(var certificate)) certified(certificate);
     }
@@ -125,7 +141,9 @@ final class Pipeline {
 
     private void execute(Block block) {
         Ledger state = ledger;
-        if (state == null || !isNext(state, block)) return;
+        if (state == null
+                || !isNext(state, block)
+                || mayBeAbandoned(block.header().epoch())) return;
         speculation.undoRivalsOf(state, List.of(block));
         executed(state, state.execute(block), false);
         Certificate<Commit> certificate = early.remove(block.height());
@@ -135,6 +153,7 @@ final class Pipeline {
 
     void certified(Certificate<Commit> certificate) {
         Commit commit = certificate.statement();
+        if (mayBeAbandoned(commit.epoch())) return;
         if (ledger == null || commit.height() > ledger.height()) {
             early.put(commit.height(), certificate);
             if (early.size() > MAX_EARLY_CERTIFICATES) early.pollFirstEntry();
@@ -145,9 +164,16 @@ final class Pipeline {
         }
     }
 
+    /// The word of a committee that a restart has overruled counts for nothing. Its blocks come only in runs, which are
+    /// proved from the restart.
+    private boolean mayBeAbandoned(long epoch) {
+        return !follower.rehearses() && follower.epochs().wasRestartedSince(epoch);
+    }
+
     void apply(ProvenRun run) {
         Ledger state = ledger;
         if (state == null || run.blocks().getFirst().height() > state.height() + 1) return;
+        if (!follower.epochs().isTrusted(run.anchor()) || !joins(run)) return;
         var stored = new ArrayList<StoredBlock>();
         for (StoredBlock block : run.blocks()) {
             if (block.height() > status.certifiedHeight() && !advance(state, block, run, stored)) break;
@@ -171,6 +197,45 @@ final class Pipeline {
         }
     }
 
+    /// Whether the run is of the branch that this node has executed. Nothing of another is executed or stored.
+    private boolean joins(ProvenRun run) {
+        Commit own = requireNonNull(certified);
+        if (!joins(run, own, true)) return false;
+        for (ExecutedBlock executed : uncertified) {
+            if (!joins(run, executed.commit(), false)) return false;
+        }
+        return true;
+    }
+
+    private boolean joins(ProvenRun run, Commit own, boolean isStored) {
+        long index = own.height() - run.blocks().getFirst().height();
+        if (index < -1 || index >= run.blocks().size()) return true;
+        StoredBlock rival = run.blocks().get((int) Math.max(0, index));
+        Hash block =
+                index < 0 ? rival.block().header().parent() : rival.commit().block();
+        if (block.equals(own.block())) return true;
+        misfit(
+                own.height(),
+                requireNonNullElse(rival.certificate(), run.anchor().certificate()),
+                own,
+                isStored);
+        return false;
+    }
+
+    /// Of two branches a restart has chosen the other, or else the node has met a fork.
+    void misfit(long height, Certificate<Commit> voucher, @Nullable Commit own, boolean isStored) {
+        EpochChain epochs = follower.epochs();
+        long epoch = own == null ? epochs.committeeAt(height).epoch() : own.epoch();
+        var fork = new Divergence(height, voucher, own, epoch);
+        if (epochs.restartOver(height) == null && (own == null || !epochs.voids(own))) {
+            diverge(fork);
+            return;
+        }
+        unload();
+        if (isStored) follower.departure().abandonStored(epochs, () -> follower.diverge(fork));
+        else follower.departure().forgetUnstored(epochs);
+    }
+
     void durable(long height) {
         if (ledger == null) return;
         long reached = Math.min(height, status.certifiedHeight());
@@ -179,6 +244,7 @@ final class Pipeline {
 
     void diverge(Divergence divergence) {
         LOG.log(ERROR, divergence.describe());
+        isStoppedForGood = divergence.forkEpoch() != 0 && follower.epochs().wasRestartedSince(divergence.forkEpoch());
         unload();
         status = new FollowerStatus(
                 Phase.DIVERGED,
@@ -232,7 +298,10 @@ final class Pipeline {
         while (uncertified.getFirst().height() < proven.height()) stored.add(toStore(uncertified.removeFirst(), null));
         ExecutedBlock executed = uncertified.removeFirst();
         if (!executed.commit().equals(proven)) {
-            diverge(new Divergence(proven.height(), voucher, executed.commit()));
+            long forkEpoch = executed.commit().block().equals(proven.block())
+                    ? 0
+                    : executed.commit().epoch();
+            diverge(new Divergence(proven.height(), voucher, executed.commit(), forkEpoch));
             return false;
         }
         stored.add(toStore(executed, own));

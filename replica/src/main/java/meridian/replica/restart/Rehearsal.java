@@ -55,6 +55,7 @@ public final class Rehearsal {
         this.node = node;
         this.nowMillis = nowMillis;
         follower = node.newFollower();
+        follower.rehearse();
         follower.listen(new Events());
         follower.start();
         base = node.waiter().await(restored, "load its state");

@@ -22,7 +22,12 @@ public final class Anchors {
     public static Optional<Anchor> of(BlockReader log, long height, @Nullable Certificate<Commit> newest) {
         if (newest != null && newest.statement().height() == height) return Optional.of(Anchor.of(newest));
         Certificate<Commit> certificate = nearest(log, height).orElse(newest);
-        if (certificate == null || certificate.statement().height() < height) return Optional.empty();
+        return certificate == null ? Optional.empty() : under(log, height, certificate);
+    }
+
+    /// The same from this very certificate.
+    public static Optional<Anchor> under(BlockReader log, long height, Certificate<Commit> certificate) {
+        if (certificate.statement().height() < height) return Optional.empty();
         if (certificate.statement().height() == height) return Optional.of(Anchor.of(certificate));
         try {
             var proof = HistoryProof.build(height, certificate.statement().height(), at -> resultsAt(log, at));

@@ -8,8 +8,8 @@ import meridian.protocol.proof.Handover;
 import meridian.protocol.wire.Reader;
 import meridian.replica.port.Disk;
 
-/// Every handover between committees. None is ever dropped; one that is damaged is learnt again from peers.
-/// Confined to one loop.
+/// Every handover between committees. One that is damaged is learnt again from peers. Where a restart has overruled
+/// one, a later record names another end for its epoch. Confined to one loop.
 public final class EpochLog {
     private static final int SEGMENT_BYTES = 1 << 20;
 
@@ -22,7 +22,10 @@ public final class EpochLog {
         var byEpoch = new TreeMap<Long, Handover>();
         log.replayIntact(log.start(), log.end(), (_, record) -> {
             Handover handover = Reader.decode(record, Handover::read);
-            byEpoch.put(handover.last().epoch(), handover);
+            long epoch = handover.last().epoch();
+            Handover earlier = byEpoch.put(epoch, handover);
+            if (earlier != null && !earlier.last().equals(handover.last()))
+                byEpoch.tailMap(epoch, false).clear();
         });
         var unbroken = new ArrayList<Handover>();
         for (long epoch = founding.epoch(); byEpoch.containsKey(epoch); epoch++) unbroken.add(byEpoch.get(epoch));
@@ -40,11 +43,11 @@ public final class EpochLog {
         return chain;
     }
 
-    /// Stores, durably, what `longer` adds.
-    public void extend(EpochChain longer) {
-        if (longer.epoch() <= chain.epoch()) return;
-        longer.handoversFrom(chain.epoch()).forEach(handover -> log.append(handover.encoded()));
+    /// Stores, durably, what `better` adds or overrules.
+    public void extend(EpochChain better) {
+        if (!better.supersedes(chain)) return;
+        better.handoversFrom(better.lastSharedEpoch(chain)).forEach(handover -> log.append(handover.encoded()));
         log.sync();
-        chain = longer;
+        chain = better;
     }
 }

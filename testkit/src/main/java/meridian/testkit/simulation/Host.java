@@ -38,6 +38,11 @@ public abstract class Host implements Named {
     /// Whether the scenario has given the program a reason to exit.
     abstract boolean hasCauseToStop();
 
+    /// Arranges the next start if the program would make one by itself, and says whether it would.
+    boolean startsAgainAfter(String cause) {
+        return false;
+    }
+
     abstract void ended(boolean powerLost);
 
     /// The object that holds all of the running program's state.
@@ -180,6 +185,7 @@ public abstract class Host implements Named {
     private void stopped(String cause) {
         stopCause = cause;
         end("exits: " + cause, false);
+        if (startsAgainAfter(cause)) return;
         NO_NEEDLESS_STOP.require(expectedToStop || hasCauseToStop(), () -> name() + " exited: " + cause);
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_FENCE;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -23,11 +24,13 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
+import meridian.replica.follower.Departure;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.port.Disk;
 import meridian.replica.restart.StoppedReplica;
 import meridian.replica.signing.SigningRecord;
 import meridian.testkit.adversary.Adversary;
@@ -303,6 +306,25 @@ public final class SimNode extends Host {
         return volume.isFaulty()
                 || !world.checker().trusts(identityName())
                 || !world.checker().isWithinFaultModel();
+    }
+
+    /// The simulated disk cannot move a folder, so an abandoned branch is deleted.
+    @Override
+    boolean startsAgainAfter(String cause) {
+        if (!cause.equals(Departure.CAUSE)) return false;
+        Disk data = volume.disk();
+        for (String request : data.list()) {
+            if (!request.startsWith(Departure.PENDING)) continue;
+            for (String name : Departure.FOLDERS) {
+                Disk folder = data.folder(name);
+                folder.list().forEach(folder::delete);
+                folder.sync();
+            }
+            data.delete(request);
+            data.sync();
+        }
+        world.scheduler().after(Duration.ofMillis(100), this::start);
+        return true;
     }
 
     @Override

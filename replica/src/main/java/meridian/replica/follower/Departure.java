@@ -1,0 +1,68 @@
+package meridian.replica.follower;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.util.List;
+import meridian.protocol.proof.EpochChain;
+import meridian.replica.port.Disk;
+import meridian.replica.port.Platform;
+import meridian.replica.storage.BlockStore;
+
+/// How a node leaves a branch that a restart ceremony has abandoned. No part of a running node can take a final block
+/// back, so it stops with [#CAUSE], and its process starts it again. If the disk holds such blocks too, it first
+/// leaves a [#PENDING] file, on which the process sets them aside. Any thread.
+public final class Departure {
+    public static final String CAUSE = "following a restart ceremony, which has overruled what this node had executed";
+
+    /// An empty file in the data folder. Its name ends in the epoch that the node knew to be in office.
+    public static final String PENDING = "leaving-for-epoch-";
+
+    /// What is set aside.
+    public static final List<String> FOLDERS =
+            List.of("snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals");
+
+    private static final String DONE = "left-for-epoch-";
+    private static final System.Logger LOG = System.getLogger(Departure.class.getName());
+
+    private final Platform platform;
+    private final BlockStore store;
+
+    Departure(Platform platform, BlockStore store) {
+        this.platform = platform;
+        this.store = store;
+    }
+
+    /// Starts again from the stored blocks.
+    void forgetUnstored(EpochChain epochs) {
+        store.loop().post(() -> {
+            store.learn(epochs);
+            platform.stop(CAUSE);
+        });
+    }
+
+    /// Starts again without them.
+    ///
+    /// @param inVain runs instead if the node has done so for this very restart, and got the same blocks back
+    void abandonStored(EpochChain epochs, Runnable inVain) {
+        store.loop().post(() -> {
+            long epoch = epochs.epoch();
+            while (epoch > 0 && !epochs.wasRestartedSince(epoch - 1)) epoch--;
+            if (platform.disk().list().contains(DONE + epoch)) {
+                inVain.run();
+                return;
+            }
+            LOG.log(WARNING, "a restart ceremony has voided blocks of this node, so it sets its ledger aside");
+            // Once overruled handovers are gone, nothing else would show that their blocks are void.
+            mark(PENDING + epoch);
+            store.learn(epochs);
+            mark(DONE + epoch);
+            platform.stop(CAUSE);
+        });
+    }
+
+    private void mark(String name) {
+        Disk disk = platform.disk();
+        disk.open(name).close();
+        disk.sync();
+    }
+}

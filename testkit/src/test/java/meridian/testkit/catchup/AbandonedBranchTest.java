@@ -1,0 +1,164 @@
+package meridian.testkit.catchup;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.catchup.Stories.advance;
+import static meridian.testkit.catchup.TwoBranches.epochsOf;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import meridian.protocol.message.FollowMessage;
+import meridian.protocol.message.FollowMessage.Blocks;
+import meridian.protocol.message.FollowMessage.Offer;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.storage.EpochLog;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A node stores and adopts only what joins its own chain, and below a restart only the restart's history is true.
+class AbandonedBranchTest {
+    private final TwoBranches branches = new TwoBranches();
+    private final Consortium kept = branches.kept;
+    private final Consortium other = branches.other;
+
+    @Test
+    void anAbsentNodeWithBlocksAboveARestartFollowsItAndAccusesNobody() {
+        other.runFor(ofSeconds(8));
+        kept.runFor(ofSeconds(1));
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(0);
+        absent.start();
+        branches.assertFollows(absent);
+    }
+
+    @Test
+    void soDoesOneWhoseBranchEndsBelowTheRestart() {
+        branches.part();
+        advance(other, 30);
+        advance(kept, 80);
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(0);
+        absent.start();
+        branches.assertFollows(absent);
+        Stories.awaitWholeChain(kept, absent);
+    }
+
+    @Test
+    void soDoesOneWhoseBranchSwappedASeat() {
+        swapOnTheOtherBranch();
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(1);
+        absent.start();
+        branches.assertFollows(absent);
+        absent.restart();
+        branches.assertFollows(absent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEmptyNodeTakesNeitherBlocksNorAStateOfTheAbandonedBranch(boolean needsState) {
+        branches.part();
+        advance(other, 250);
+        advance(kept, 400);
+        branches.holdCeremony();
+        SimNode stale = branches.carryOver(0);
+        kept.network().drop(sent -> sent.isTo(stale) && (sent.carries(Offer.class) || sent.carries(Blocks.class)));
+        SimNode empty = branches.standby(1);
+        empty.wipe();
+        if (needsState) empty.loseOpeningBalances();
+        var onlyHandovers = kept.network().alter(sent -> {
+            if (!sent.isTo(empty) || sent.isFrom(stale) || !(sent.message() instanceof FollowMessage))
+                return List.of(sent.message());
+            return sent.message() instanceof Offer offer
+                    ? List.of(new Offer(offer.handovers(), null, List.of(), null))
+                    : List.of();
+        });
+        empty.start();
+        kept.await("it to hear of the restart", () -> epochsOf(empty).wasRestartedSince(1));
+        var offered = Stories.watch(
+                kept, needsState ? FollowMessage.Manifest.class : Blocks.class, sent -> sent.isFrom(stale));
+        stale.start();
+        kept.runFor(ofSeconds(5));
+        assertFalse(offered.isEmpty());
+        assertEquals(0, empty.height());
+
+        onlyHandovers.end();
+        branches.assertFollows(empty);
+        Stories.awaitWholeChain(kept, empty);
+    }
+
+    @Test
+    void aNodeThatMeetsALongerBranchStoresNoneOfIt() {
+        branches.part();
+        advance(other, 30);
+        advance(kept, 60);
+        SimNode node = branches.carryOver(0);
+        var apart = kept.network().isolate(List.of(node));
+        node.start();
+        kept.await("its state", () -> node.replica().follower().status().isFollowing());
+        var held = Stories.held(node);
+        apart.end();
+        kept.await("the fork", () -> node.replica().follower().status().divergence() != null);
+        kept.runFor(ofSeconds(1));
+        assertEquals(held, Stories.held(node));
+        assertNotNull(node.replica().accountability().report().alarm());
+    }
+
+    @Test
+    void aHandoverThatTheNodesOwnBlocksHavePassedIsAFork() {
+        List<Handover> rival = swapOnTheOtherBranch();
+        kept.startTraffic(15);
+        advance(kept, (int) rival.getLast().last().height());
+        kept.nodes().forEach(each -> kept.checker().distrust(each.name()));
+        SimNode node = branches.standby(0);
+        assertThrows(MalformedException.class, () -> node.replica().follower().adopt(rival));
+        assertEquals(1, epochsOf(node).epoch());
+        kept.await("the halt", () -> node.replica().accountability().report().halt() != null);
+    }
+
+    @Test
+    void aRestartOverrulesAHandoverWhoseBlocksAreLost() {
+        List<Handover> lost = swapOnTheOtherBranch();
+        SimNode planner = branches.standby(0);
+        kept.nodes().stream()
+                .filter(node -> !node.equals(planner))
+                .forEach(node -> kept.checker().distrust(node.name()));
+        // Just before the plan, since the checker would hold the ceremony to a handover that it has seen.
+        kept.after(ofMillis(2900), () -> {
+            var founding = EpochChain.of(kept.genesis(), kept.domain().scheme());
+            new EpochLog(planner.disk().disk(), founding, kept.newDice()).extend(founding.extend(lost));
+        });
+        branches.holdCeremony();
+        kept.nodes().forEach(branches::assertFollows);
+    }
+
+    @Test
+    void aRestartByBanksThatTheNodeDoesNotKnowOverrulesNothing() {
+        swapOnTheOtherBranch();
+        branches.holdCeremony();
+        EpochChain swapped = epochsOf(other.members().getFirst());
+        List<Handover> restart = epochsOf(kept.members().getFirst()).handoversFrom(1);
+        assertTrue(swapped.overrule(restart, other.roster()).wasRestartedSince(1));
+        var strangers = Simulation.withSeed(2).found().roster();
+        assertThrows(MalformedException.class, () -> swapped.overrule(restart, strangers));
+    }
+
+    private List<Handover> swapOnTheOtherBranch() {
+        kept.runFor(ofSeconds(1));
+        other.runFor(ofSeconds(2));
+        other.voters().getLast().kill();
+        other.awaitNextCommittee();
+        other.awaitService();
+        return epochsOf(other.members().getFirst()).handoversFrom(1);
+    }
+}
