@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import java.util.Arrays;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,10 +14,13 @@ import java.util.Objects;
 final class ChunkedOutput extends OutputStream {
     private static final int CHUNK_BYTES = 128 * 1024;
 
+    /// Memory follows the answer, since a small one is charged little and may wait long.
+    private static final int FIRST_BYTES = 4096;
+
     private final Channel channel;
     private final Duration idle;
     private final boolean isWanted;
-    private final byte[] chunk = new byte[CHUNK_BYTES];
+    private byte[] chunk = new byte[FIRST_BYTES];
     private int filled;
     private ChannelFuture inFlight;
 
@@ -30,7 +34,7 @@ final class ChunkedOutput extends OutputStream {
 
     @Override
     public void write(int value) throws IOException {
-        if (filled == CHUNK_BYTES) flush();
+        makeRoom();
         chunk[filled++] = (byte) value;
     }
 
@@ -38,12 +42,17 @@ final class ChunkedOutput extends OutputStream {
     public void write(byte[] source, int offset, int length) throws IOException {
         Objects.checkFromIndexSize(offset, length, source.length);
         for (int done = 0; done < length; ) {
-            if (filled == CHUNK_BYTES) flush();
-            int step = Math.min(length - done, CHUNK_BYTES - filled);
+            makeRoom();
+            int step = Math.min(length - done, chunk.length - filled);
             System.arraycopy(source, offset + done, chunk, filled, step);
             filled += step;
             done += step;
         }
+    }
+
+    private void makeRoom() throws IOException {
+        if (filled == CHUNK_BYTES) flush();
+        else if (filled == chunk.length) chunk = Arrays.copyOf(chunk, 2 * filled);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package meridian.server.http;
 
+import meridian.server.http.Request.TimeLimit;
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.time.Duration;
@@ -13,11 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /// An admitted request, and all that its party is charged for it until the answer has left.
 final class Exchange {
-    /// About what the objects of a small request take.
+    /// About what the objects of a small request take, with a few headers.
     static final int OVERHEAD_BYTES = 1024;
 
-    /// Reading this much JSON takes about a millisecond.
-    private static final int LARGE_BODY_BYTES = 256 << 10;
+    /// Whatever a smaller body holds, reading and answering it takes about a millisecond at most.
+    private static final int LARGE_BODY_BYTES = 4 << 10;
 
     private static final byte[] EMPTY = {};
 
@@ -28,7 +30,8 @@ final class Exchange {
     private byte[] body = EMPTY;
     private int bodyBytes;
     private int room;
-    private long charged;
+    private final AtomicLong charged = new AtomicLong();
+    private @Nullable CompletionStage<Response> work;
     private volatile @Nullable Semaphore turn;
 
     Exchange(Request request, Handler handler, Party party, int maxBodyBytes) {
@@ -40,6 +43,7 @@ final class Exchange {
 
     void chargeOverhead() {
         charge(OVERHEAD_BYTES);
+        take(Math.max(0, request.headBytes() - OVERHEAD_BYTES));
     }
 
     /// Charges for a body of this length before it comes, which refuses early.
@@ -74,32 +78,50 @@ final class Exchange {
 
     private void take(long amount) {
         if (!party.bytes().tryTake(amount)) throw overloaded("requests and unread answers fill its share of memory");
-        charged += amount;
+        charged.addAndGet(amount);
     }
 
     boolean isCostly() {
         return handler instanceof Routes.Costly;
     }
 
+    /// Whether [#start] leaves the request to a thread of its party.
+    boolean isLarge() {
+        return bodyBytes >= LARGE_BODY_BYTES && !isCostly();
+    }
+
     /// Hands the whole request to its handler.
-    CompletionStage<Response> start(Channel channel, Duration patience) {
+    ///
+    /// @param onStarted is run, on any thread, once the handler of a [large][#isLarge] request has returned
+    CompletionStage<Response> start(Channel channel, Duration patience, Runnable onStarted) {
         request.setAccount(this::chargeExtra);
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
+        CompletionStage<Response> answer = run(channel, patience, onStarted);
+        TimeLimit limit = request.timeLimit();
+        work = answer;
+        return limit == null ? answer : Overdue.watch(answer, limit, channel);
+    }
+
+    private CompletionStage<Response> run(Channel channel, Duration patience, Runnable onStarted) {
         if (isCostly()) {
             return CompletableFuture.runAsync(() -> awaitTurn(channel, patience), Thread::startVirtualThread)
                     .thenCompose(_ -> handler.handle(request));
         }
-        if (bodyBytes < LARGE_BODY_BYTES) return Handler.start(handler, request);
+        if (!isLarge()) return Handler.start(handler, request);
         request.setThread(party.workers());
-        return CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, party.workers());
+        return CompletableFuture.supplyAsync(() -> handler.handle(request), party.workers())
+                .whenComplete((_, _) -> onStarted.run())
+                .thenCompose(answer -> answer);
     }
 
     private void awaitTurn(Channel channel, Duration patience) {
         Semaphore turns = party.turnsAt(request.route());
+        TimeLimit limit = request.timeLimit();
+        long waitNanos = Math.min(patience.toNanos(), limit == null ? Long.MAX_VALUE : limit.timeout().toNanos());
         try {
-            if (turns.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+            if (turns.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
                 turn = turns;
                 party.costlyCalls().take(1, System.nanoTime());
                 TimeUnit.NANOSECONDS.sleep(party.costlyCalls().nanosUntilTokens(System.nanoTime()));
@@ -112,15 +134,20 @@ final class Exchange {
 
     /// Charges for the answer, where that is larger than what was set aside.
     void answered(Response response) {
-        if (response.body() instanceof Response.Bytes(byte[] content) && content.length > charged) {
-            party.bytes().take(content.length - charged);
-            charged = content.length;
-        }
+        if (!(response.body() instanceof Response.Bytes(byte[] content))) return;
+        long more = Math.max(0, content.length - charged.get());
+        party.bytes().take(more);
+        charged.addAndGet(more);
     }
 
-    /// Call it once, when the answer has left or never will.
+    /// Call it once, when the answer has left or never will. A handler that was given up on stays charged until it ends.
     void release() {
-        party.bytes().giveBack(charged);
+        if (work == null) giveBack();
+        else work.whenComplete((_, _) -> giveBack());
+    }
+
+    private void giveBack() {
+        party.bytes().giveBack(charged.get());
         Semaphore held = turn;
         if (held != null) held.release();
     }

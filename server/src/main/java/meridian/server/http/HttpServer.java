@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -75,7 +76,8 @@ public final class HttpServer implements AutoCloseable {
     private void accept(Channel channel) {
         connections.add(channel);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (ssl != null) channel.pipeline().addLast(ssl.newHandler(channel.alloc(), handshakes));
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2048, RequestReader.READ_BYTES));
+        if (ssl != null) channel.pipeline().addLast(new HalfClosingTls(ssl.newEngine(channel.alloc()), handshakes));
         var decoder = new PausingDecoder();
         channel.pipeline()
                 .addLast(new HttpResponseEncoder(), decoder)

@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,12 +16,15 @@ final class Party {
     private final Quota connections;
     private final TokenBucket uploads;
     private final TokenBucket costlyCalls;
+    private final long nanosPerSecond;
+    private final Map<EventLoop, TokenBucket> threadTime = new ConcurrentHashMap<>();
     private final Executor workers;
     private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
 
-    Party(Quota bytes, Quota connections, long bytesPerSecond, long costlyPerSecond, Executor workers) {
+    Party(Quota bytes, Quota connections, long bytesPerSecond, long nanosPerSecond, long costlyPerSecond, Executor workers) {
         this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
         this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
+        this.nanosPerSecond = nanosPerSecond;
         this.bytes = bytes;
         this.connections = connections;
         this.workers = workers;
@@ -40,11 +44,17 @@ final class Party {
         return uploads;
     }
 
+    /// The nanoseconds that its requests may take of a thread that all parties share.
+    TokenBucket timeOn(EventLoop thread) {
+        return threadTime.computeIfAbsent(
+                thread, _ -> new TokenBucket(nanosPerSecond, Duration.ofMillis(20), System.nanoTime()));
+    }
+
     TokenBucket costlyCalls() {
         return costlyCalls;
     }
 
-    /// For large bodies, which would hold up all the other connections of a socket thread.
+    /// For bodies that would hold up all the other connections of a socket thread.
     Executor workers() {
         return workers;
     }

@@ -1,12 +1,14 @@
 package meridian.server.http;
 
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
-import meridian.transport.io.IoThreads;
 
 /// Netty's decoder, made to stop at any point. Not reading the socket is too coarse, since one read can hold
 /// thousands of them. Confined to the connection's thread.
@@ -15,13 +17,16 @@ final class PausingDecoder extends HttpRequestDecoder {
     enum Event {
         /// Bytes have come, which may not yet make a request's head.
         BYTES,
+        /// Bytes have come and wait, since it is paused: see [#heldBytes].
+        HELD,
         /// The caller has closed its side, and all that it sent has been passed on.
         END
     }
 
-    /// The socket is read to its end once the caller has closed its side, paused or not.
-    private static final int MAX_HELD_BYTES = 1 << 20;
+    /// Of one request, with its trailers. Each takes over 100 bytes of memory, however short it is.
+    static final int MAX_HEADERS = 100;
 
+    private int headers;
     private boolean paused;
     private boolean ended;
     private boolean discarding;
@@ -64,7 +69,24 @@ final class PausingDecoder extends HttpRequestDecoder {
         super.channelRead(context, bytes);
         if (!paused || actualReadableBytes() == 0) return;
         context.channel().config().setAutoRead(false);
-        if (actualReadableBytes() > MAX_HELD_BYTES) IoThreads.hangUp(context.channel());
+        context.fireUserEventTriggered(Event.HELD);
+    }
+
+    /// Usually one read at most. But the socket is read to its end once the caller has closed its side, paused or not.
+    int heldBytes() {
+        return actualReadableBytes();
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] initialLine) throws Exception {
+        headers = 0;
+        return super.createMessage(initialLine);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+        if (++headers > MAX_HEADERS) throw new TooLongHttpHeaderException("too many headers");
+        return super.splitHeaderName(line, start, length);
     }
 
     @Override

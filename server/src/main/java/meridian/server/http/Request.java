@@ -2,6 +2,8 @@ package meridian.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
+import java.util.function.Supplier;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -22,6 +24,11 @@ public final class Request {
     private static final Pattern COMPRESSED = Pattern.compile("(?i)gzip|deflate|compress|br|zstd");
     private static final byte[] NO_BODY = {};
 
+    private static final int BYTES_OF_A_HEADER = 128;
+
+    /// The line itself, and its decoded path and parameters.
+    private static final int COPIES_OF_A_URL = 4;
+
     private final HttpRequest head;
     private Executor thread;
     private String route = "";
@@ -32,6 +39,12 @@ public final class Request {
     private final Map<String, List<String>> query;
     private Map<String, String> pathParameters = Map.of();
     private byte[] body = NO_BODY;
+    private long arrivedNanos = System.nanoTime();
+    private @Nullable TimeLimit timeLimit;
+
+    /// @param giveUp is asked now and then once the time is over, for an answer in place of the handler's. It returns
+    ///     null while the handler can be trusted to end by itself
+    public record TimeLimit(Duration timeout, Supplier<@Nullable HttpError> giveUp) {}
 
     Request(HttpRequest head, Executor thread) {
         this.thread = thread;
@@ -157,6 +170,21 @@ public final class Request {
         weight = factor;
     }
 
+    /// For a [Routes.Guard] to say how long the caller will wait, which includes any wait for a turn.
+    public void limitTime(TimeLimit limit) {
+        timeLimit = limit;
+    }
+
+    /// What is left of a time that began when the whole request had come.
+    public Duration leftOf(Duration time) {
+        return Duration.ofNanos(Math.max(0, time.toNanos() - (System.nanoTime() - arrivedNanos)));
+    }
+
+    @Nullable
+    TimeLimit timeLimit() {
+        return timeLimit;
+    }
+
     /// For a handler to charge the caller for memory that the size of the body does not show, before it acts.
     ///
     /// @throws HttpError if the caller's share is full
@@ -166,6 +194,16 @@ public final class Request {
 
     void setAccount(LongConsumer charge) {
         account = charge;
+    }
+
+    /// About the memory that the head takes.
+    int headBytes() {
+        int bytes = COPIES_OF_A_URL * head.uri().length();
+        for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
+            var header = all.next();
+            bytes += BYTES_OF_A_HEADER + header.getKey().length() + header.getValue().length();
+        }
+        return bytes;
     }
 
     int weight() {
@@ -187,6 +225,7 @@ public final class Request {
 
     void setBody(byte[] content) {
         body = content;
+        arrivedNanos = System.nanoTime();
     }
 
     private static HttpError malformed(String message) {

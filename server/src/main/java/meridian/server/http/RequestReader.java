@@ -29,6 +29,15 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED = 128;
     private static final int UNCHARGED_PER_SECOND = 50;
 
+    /// The most that one read brings.
+    static final int READ_BYTES = 16 << 10;
+
+    /// What a connection may hold undecoded as part of its seat: a read, with the TLS record before it.
+    private static final int FREE_HELD_BYTES = 2 * READ_BYTES;
+
+    /// No step takes longer by itself, so the rest was a pause of the whole thread.
+    private static final long LONGEST_STEP_NANOS = 2_000_000;
+
     private final Routes routes;
     private final HttpLimits limits;
     private final Shares shares;
@@ -49,7 +58,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Exchange current;
     private Manner manner = Manner.LAST;
     private boolean holdsBackTheNext;
-    private int timedPauses;
+    private int pauses;
+    private long workingSinceNanos;
+
+    /// Who is charged for `heldBytes`.
+    private Party holder;
+
+    private int heldBytes;
     private boolean isInBody;
     private boolean isLast;
 
@@ -60,6 +75,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         this.shares = shares;
         this.lobby = lobby;
         this.party = shares.of(null);
+        this.holder = party;
         this.channel = channel;
         this.decoder = decoder;
         this.responses = new ResponseWriter(channel, limits.idle(), decoder::hasDiscarded, this::answerLeft);
@@ -77,6 +93,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             decoder.discardTheRest();
             isLast = true;
             dropCurrent();
+            chargeHeld(0);
             if (owner == null) lobby.leave(channel);
             else owner.connections().giveBack(1);
         });
@@ -89,7 +106,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         try {
             if (part.decoderResult().isFailure()) {
                 manner = Manner.LAST;
-                throw new HttpError(400, "malformed_request", "this is not HTTP, or its headers are too long");
+                throw new HttpError(400, "malformed_request", "this is not HTTP, or its headers are too long or too many");
             }
             if (part instanceof HttpRequest head) begin(head);
             if (current != null && part instanceof HttpContent content) {
@@ -101,6 +118,30 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             refuse(refusal);
         }
         if (part instanceof LastHttpContent) endRequest();
+        chargeTime();
+    }
+
+    /// For decoding, and for the handler as far as it ran here.
+    private void chargeTime() {
+        long now = System.nanoTime();
+        TokenBucket time = party.timeOn(channel.eventLoop());
+        time.take(Math.min(now - workingSinceNanos, LONGEST_STEP_NANOS), now);
+        workingSinceNanos = now;
+        if (pauses == 0 && !isLast) pauseFor(time.nanosUntilTokens(now));
+    }
+
+    /// No refusal could overtake the answers that it waits for, so a connection that its party cannot afford is ended.
+    private void chargeHeld(int bytes) {
+        int beyond = channel.isActive() ? Math.max(0, bytes - FREE_HELD_BYTES) : 0;
+        if (beyond == heldBytes) return;
+        if (heldBytes == 0) holder = party;
+        if (beyond < heldBytes) {
+            holder.bytes().giveBack(heldBytes - beyond);
+        } else if (!holder.bytes().tryTake(beyond - heldBytes)) {
+            IoThreads.hangUp(channel);
+            return;
+        }
+        heldBytes = beyond;
     }
 
     private void begin(HttpRequest head) {
@@ -136,7 +177,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void dispatch(Exchange exchange) {
-        CompletionStage<Response> answer = exchange.start(channel, limits.patience());
+        CompletionStage<Response> answer = exchange.start(channel, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
+        if (exchange.isLarge()) pause();
         current = null;
         responses.enqueue(answer, exchange, manner);
     }
@@ -178,9 +220,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void pauseFor(long nanos) {
         if (nanos == 0) return;
-        timedPauses++;
-        decoder.pause();
+        pause();
         var _ = channel.eventLoop().schedule(this::endPause, nanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void pause() {
+        pauses++;
+        decoder.pause();
     }
 
     private void readNoMore() {
@@ -189,13 +235,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private boolean mustWait() {
-        if (timedPauses > 0) return true;
+        if (pauses > 0) return true;
         if (isInBody) return false;
         return responses.outstanding() >= (holdsBackTheNext ? 1 : MAX_PIPELINED) || !channel.isWritable();
     }
 
     private void endPause() {
-        timedPauses--;
+        pauses--;
         resumeIfFree();
     }
 
@@ -207,7 +253,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private void resumeIfFree() {
         if (!decoder.isPaused() || isLast || mustWait()) return;
         if (!isInBody) holdsBackTheNext = false;
+        workingSinceNanos = System.nanoTime();
         decoder.resume(channel.pipeline().context(decoder));
+        chargeHeld(decoder.heldBytes());
     }
 
     /// The caller's clock runs only while the server owes it nothing.
@@ -229,7 +277,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event == PausingDecoder.Event.BYTES) deadline.bytesCame(System.nanoTime());
+        if (event == PausingDecoder.Event.BYTES) {
+            workingSinceNanos = System.nanoTime();
+            deadline.bytesCame(workingSinceNanos);
+        }
+        if (event == PausingDecoder.Event.HELD) chargeHeld(decoder.heldBytes());
         if (event != PausingDecoder.Event.END) return;
         dropCurrent();
         readNoMore();

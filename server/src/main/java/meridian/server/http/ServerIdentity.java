@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -54,9 +55,11 @@ final class ServerIdentity {
                 + " ECDSA on P-256, P-384 or P-521");
     }
 
+    /// The JDK's engine can still write after the caller's `close_notify`. Netty's own cannot.
     SslContext context() {
         try {
             return SslContextBuilder.forServer(key, chain)
+                    .sslProvider(SslProvider.JDK)
                     .protocols("TLSv1.3", "TLSv1.2")
                     .keyStoreType(Tls.KEY_STORE_TYPE)
                     .build();

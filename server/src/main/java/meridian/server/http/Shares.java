@@ -22,6 +22,10 @@ final class Shares {
     /// About 400,000 transfers. A party that has the server to itself is not paced.
     private static final long PARTY_BYTES_PER_SECOND = 48 << 20;
 
+    /// Of each socket thread, so that the others' requests always find it soon.
+    private static final long PARTY_NANOS_PER_SECOND = 500_000_000;
+
+    private static final long STRANGERS_NANOS_PER_SECOND = 250_000_000;
     private static final long STRANGERS_BYTES_PER_SECOND = 8 << 20;
     private static final long STRANGERS_COSTLY_PER_SECOND = 20;
 
@@ -53,6 +57,7 @@ final class Shares {
                             new Quota(ownBytes, commonBytes),
                             new Quota(ownConnections, commonConnections),
                             names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
+                            names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
                             Long.MAX_VALUE,
                             threads("http-" + name, Integer.MAX_VALUE)));
         }
@@ -61,6 +66,7 @@ final class Shares {
                 new Quota(ownBytes, nothing),
                 new Quota(0, nothing),
                 STRANGERS_BYTES_PER_SECOND,
+                STRANGERS_NANOS_PER_SECOND,
                 STRANGERS_COSTLY_PER_SECOND,
                 threads("http-strangers", Integer.MAX_VALUE));
     }

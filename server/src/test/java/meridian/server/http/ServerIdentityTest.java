@@ -3,6 +3,8 @@ package meridian.server.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -41,6 +43,35 @@ class ServerIdentityTest {
     void aKeyThatIsAcceptedServes(String kind) throws Exception {
         KeyPair keys = generate(kind);
         HttpSettings settings = settings(keys, keys.getPrivate());
+        try (var threads = new IoThreads("http", 1);
+                var _ = new HttpServer(threads, settings, new HttpLimits(1, 0, 16, 60_000), new Routes(Map.of()));
+                var socket = connect(settings)) {
+            String answers = askTwiceAndHalfClose(socket);
+            assertEquals(3, answers.split("no_such_path", -1).length, answers);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.3", "TLSv1.2"})
+    void aCallerThatHalfClosesGetsAnswersThatAreMadeLater(String protocol) throws Exception {
+        KeyPair keys = generate("secp256r1");
+        HttpSettings settings = settings(keys, keys.getPrivate());
+        var routes = new Routes(Map.of());
+        Response paid = Response.text(200, "text/plain", "paid");
+        routes.get("/", _ -> new CompletableFuture<Response>().completeOnTimeout(paid, 20, TimeUnit.MILLISECONDS));
+        try (var threads = new IoThreads("http", 1);
+                var _ = new HttpServer(threads, settings, new HttpLimits(1, 0, 16, 60_000), routes)) {
+            for (int i = 0; i < 20; i++) {
+                try (var socket = connect(settings)) {
+                    socket.setEnabledProtocols(new String[] {protocol});
+                    String answers = askTwiceAndHalfClose(socket);
+                    assertEquals(3, answers.split("paid", -1).length, answers);
+                }
+            }
+        }
+    }
+
+    private SSLSocket connect(HttpSettings settings) throws Exception {
         var anchors = KeyStore.getInstance("JKS");
         anchors.load(null, null);
         anchors.setCertificateEntry("server", PemFiles.chain(dir.resolve("pem")).getFirst());
@@ -48,18 +79,16 @@ class ServerIdentityTest {
         trust.init(anchors);
         var client = SSLContext.getInstance("TLS");
         client.init(null, trust.getTrustManagers(), null);
-        try (var threads = new IoThreads("http", 1);
-                var _ = new HttpServer(threads, settings, new HttpLimits(1, 0, 16, 60_000), new Routes(Map.of()));
-                var socket = (SSLSocket) client.getSocketFactory()
-                        .createSocket(
-                                settings.listen().host(), settings.listen().port())) {
-            socket.setSoTimeout(30_000);
-            String head = "GET / HTTP/1.1\r\nHost: x\r\n";
-            String requests = head + "\r\n" + head + "Connection: close\r\n\r\n";
-            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
-            String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            assertEquals(3, answers.split("no_such_path", -1).length, answers);
-        }
+        return (SSLSocket) client.getSocketFactory()
+                .createSocket(settings.listen().host(), settings.listen().port());
+    }
+
+    private static String askTwiceAndHalfClose(SSLSocket socket) throws Exception {
+        socket.setSoTimeout(30_000);
+        socket.setTcpNoDelay(true);
+        socket.getOutputStream().write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".repeat(2).getBytes(StandardCharsets.UTF_8));
+        socket.shutdownOutput();
+        return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
 
     @ParameterizedTest

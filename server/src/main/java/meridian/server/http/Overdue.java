@@ -1,0 +1,45 @@
+package meridian.server.http;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import meridian.server.http.Request.TimeLimit;
+
+/// Ends a call whose handler cannot, as when the thread that keeps its timeout hangs on a disk.
+final class Overdue {
+    /// A handler that is well may end this much after its time.
+    private static final long GRACE_NANOS = 500_000_000;
+
+    private Overdue() {}
+
+    static CompletionStage<Response> watch(CompletionStage<Response> work, TimeLimit limit, Channel channel) {
+        var answer = new CompletableFuture<Response>();
+        Runnable look = () -> {
+            HttpError instead = limit.giveUp().get();
+            if (instead != null) answer.completeExceptionally(instead);
+        };
+        Future<?> looks = channel.eventLoop()
+                .scheduleWithFixedDelay(look, limit.timeout().toNanos() + GRACE_NANOS, GRACE_NANOS, TimeUnit.NANOSECONDS);
+        work.whenComplete((response, failure) -> {
+            if (failure != null) answer.completeExceptionally(failure);
+            else if (!answer.complete(response)) discard(response, channel);
+        });
+        return answer.whenComplete((_, _) -> looks.cancel(false));
+    }
+
+    /// A stream lets go of what it holds only when it runs.
+    private static void discard(Response late, Channel channel) {
+        if (!(late.body() instanceof Response.Stream body)) return;
+        Thread.startVirtualThread(() -> {
+            try {
+                body.writeTo(new ChunkedOutput(channel, Duration.ZERO, false));
+            } catch (IOException | RuntimeException _) {
+                // Its first chunk has failed, as was meant.
+            }
+        });
+    }
+}
