@@ -13,6 +13,7 @@ import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -118,6 +119,15 @@ sealed interface Errand extends Writable {
 
     static Errand decode(byte[] message) {
         return Reader.decode(message, VARIANTS::read);
+    }
+
+    /// Null if it is malformed. It is signed with one bank's key, which must not stop the other banks of a process.
+    static @Nullable Errand decodeIfSound(byte[] message) {
+        try {
+            return decode(message);
+        } catch (MalformedException _) {
+            return null;
+        }
     }
 
     static byte[] encode(Errand errand) {

@@ -2,7 +2,9 @@ package meridian.client.core;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.UnavailableException;
 import meridian.client.core.ProvenBatches.Proven;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 /// array cost a handful of questions.
 final class Receipts {
     private static final int MAX_FETCHING = 4;
+
+    /// A fetch then makes room for the next, since one for a position with no operation lasts until its deadline.
+    private static final long PATIENCE_NANOS = 200_000_000;
+
+    private static final int MAX_OPEN = 32;
     private static final int MAX_WAITING = 200_000;
 
     private record Want(long height, int index, long deadlineNanos, CompletableFuture<Receipt> future) {}
@@ -31,7 +38,13 @@ final class Receipts {
     /// Those of batches that were certified early, whose COMMITs are about to bring them into memory.
     private final List<Want> ahead = new ArrayList<>();
 
-    private int fetching;
+    /// Those being fetched that have not made room yet.
+    private final Set<Want> fetching = new HashSet<>();
+
+    private int open;
+
+    /// No deadline of those that wait is earlier.
+    private long soonestNanos;
 
     Receipts(Loop loop, Certificates certificates, Queries queries, ProvenBatches proven, EarlyCertificates early) {
         this.early = early;
@@ -47,19 +60,20 @@ final class Receipts {
         }
         var want = new Want(height, index, deadlineNanos, new CompletableFuture<>());
         if (early.holds(height)) ahead.add(want);
-        else if (!serveFromMemory(want)) waiting.add(want);
+        else if (!serveFromMemory(want)) await(want);
         fetchMore();
         return want.future;
     }
 
     /// Goes on with those that wait for COMMITs no longer, or have run out of time.
     void review() {
-        if (ahead.isEmpty()) return;
         long now = loop.nanoTime();
+        if (!waiting.isEmpty() && soonestNanos - now <= 0) expire(now);
+        if (ahead.isEmpty()) return;
         var due = new ArrayList<Want>();
         ahead.removeIf(want -> (!early.holds(want.height) || want.deadlineNanos - now <= 0) && due.add(want));
         for (Want want : due) {
-            if (!serveFromMemory(want)) waiting.add(want);
+            if (!serveFromMemory(want)) await(want);
         }
         fetchMore();
     }
@@ -76,17 +90,39 @@ final class Receipts {
         failed.forEach(want -> want.future.completeExceptionally(new UnavailableException(cause)));
     }
 
+    private void await(Want want) {
+        if (waiting.isEmpty() || want.deadlineNanos - soonestNanos < 0) soonestNanos = want.deadlineNanos;
+        waiting.add(want);
+    }
+
+    private void expire(long now) {
+        var all = List.copyOf(waiting);
+        waiting.clear();
+        for (Want want : all) {
+            if (want.deadlineNanos - now > 0) await(want);
+            else if (!serveFromMemory(want)) giveUp(want);
+        }
+    }
+
+    private static void giveUp(Want want) {
+        want.future.completeExceptionally(new UnavailableException("no time was left to fetch the receipt"));
+    }
+
     private void fetchMore() {
-        while (fetching < MAX_FETCHING && !waiting.isEmpty()) {
+        while (fetching.size() < MAX_FETCHING && open < MAX_OPEN && !waiting.isEmpty()) {
             Want want = waiting.remove();
             if (serveFromMemory(want)) continue;
             if (want.deadlineNanos - loop.nanoTime() > 0) fetch(want);
-            else want.future.completeExceptionally(new UnavailableException("no time was left to fetch the receipt"));
+            else giveUp(want);
         }
     }
 
     private void fetch(Want want) {
-        fetching++;
+        open++;
+        fetching.add(want);
+        loop.after(PATIENCE_NANOS, () -> {
+            if (fetching.remove(want)) fetchMore();
+        });
         var question = new Question.BatchAt(want.height, want.index);
         var _ = queries.ask(
                         question,
@@ -96,7 +132,8 @@ final class Receipts {
                 .whenComplete((batch, failure) -> {
                     if (batch != null) serve(want, batch);
                     else want.future.completeExceptionally(failure);
-                    fetching--;
+                    open--;
+                    fetching.remove(want);
                     loop.post(this::fetchMore);
                 });
     }

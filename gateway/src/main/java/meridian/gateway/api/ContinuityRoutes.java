@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -37,18 +39,18 @@ final class ContinuityRoutes {
     /// The keys may have been rotated since a spare started, and taking over with one that cannot pay would stop
     /// the bank.
     private static CompletionStage<Response> takeOver(Call call) {
-        Duration timeout = call.writeTimeout();
-        return status(call, reloadKeys(call).thenCompose(_ -> call.gateway().takeOver(timeout)));
+        return status(call, reloadKeys(call).thenCompose(_ -> call.gateway().takeOver(call.writeTimeout())));
     }
 
     private static CompletableFuture<GatewayStatus> reloadKeys(Call call) {
-        Duration timeout = call.writeTimeout();
+        Duration rosterTimeout =
+                Collections.min(List.of(ROSTER_TIMEOUT, call.writeTimeout().dividedBy(2)));
         Tenant tenant = call.tenant();
         Gateway gateway = call.gateway();
         return supplyAsync(() -> new Keys(read(tenant.paymentKeyFile()), read(tenant.gatewayKeyFile())), MAY_BLOCK)
-                .thenCompose(keys -> gateway.refreshRoster(roster -> admits(roster, tenant, keys), ROSTER_TIMEOUT)
+                .thenCompose(keys -> gateway.refreshRoster(roster -> admits(roster, tenant, keys), rosterTimeout)
                         .handleAsync((roster, _) -> reconnect(tenant, keys, roster), MAY_BLOCK))
-                .thenCompose(payment -> gateway.usePaymentKey(payment, timeout))
+                .thenCompose(payment -> gateway.usePaymentKey(payment, call.writeTimeout()))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof IllegalArgumentException ? notInForce("payment") : failure));
     }

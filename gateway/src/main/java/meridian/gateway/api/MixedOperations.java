@@ -14,6 +14,7 @@ import meridian.gateway.json.Orders;
 import meridian.gateway.json.Orders.Order;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.json.Json;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.server.http.Audit;
 import meridian.server.http.Response;
@@ -33,9 +34,19 @@ final class MixedOperations {
         return new MixedOperations(call).submit();
     }
 
+    /// Serves a request whose one operation is given by its path, and whose route has checked the scope.
+    static CompletionStage<Response> submit(Call call, String id, Operation operation) {
+        var one = new MixedOperations(call);
+        one.logIfPrivileged(operation);
+        return one.submit(Orders.of(call.gateway().bank(), id, operation));
+    }
+
     private CompletionStage<Response> submit() {
         var form = new OrderForm(OperationForm.ANY.fields(), this::read);
-        Orders orders = Orders.read(call.request().body(), form, call.vocabulary());
+        return submit(Orders.read(call.request().body(), form, call.vocabulary()));
+    }
+
+    private CompletionStage<Response> submit(Orders orders) {
         if (privileged.isEmpty()) return Outcomes.submit(call, orders);
         return Outcomes.submit(call, orders, answers -> logOutcomes(orders, answers));
     }
@@ -49,11 +60,16 @@ final class MixedOperations {
             hasLoggedDenial = true;
             throw new Invalid(403, Caller.MISSING_SCOPE, call.caller().lacks(needed));
         }
-        if (needed == Scope.TREASURY) {
-            Audit.log(call.caller().name(), describe(operation), Audit.ASKED);
-            privileged.add(operation.id());
-        }
+        logIfPrivileged(operation);
         return operation;
+    }
+
+    /// A cancel names only an id, which may be that of one of the treasury's own operations.
+    private void logIfPrivileged(Operation operation) {
+        boolean isByTreasury = operation.kind() == Kind.CANCEL && call.caller().may(Scope.TREASURY);
+        if (!isByTreasury && Scope.of(operation.kind()) != Scope.TREASURY) return;
+        Audit.log(call.caller().name(), describe(operation), Audit.ASKED);
+        privileged.add(operation.id());
     }
 
     private String describe(Operation operation) {

@@ -19,16 +19,22 @@ final class OperatorRoutes {
     private OperatorRoutes() {}
 
     static void addTo(Api api, boolean loopback, Metrics metrics) {
-        api.routes().get("/health", Handler.immediate(_ -> health(api.tenants())));
+        api.routes()
+                .get(
+                        "/health",
+                        Handler.immediate(_ ->
+                                health(api.banks().stream().map(api::tenant).toList())));
         api.routes().get("/health/{bank}", Handler.immediate(request -> healthOf(api, request.pathParameter("bank"))));
         api.routes()
                 .get(
                         "/openapi.yaml",
                         Handler.blocking(_ -> Response.resource(Api.class, "openapi.yaml", "application/yaml")));
         api.routes().add("GET", "/metrics", request -> {
-            if (!loopback) api.authorize(request, List.of(Scope.READ));
+            String bank = loopback
+                    ? null
+                    : api.authorize(request, List.of(Scope.READ)).tenant().name();
             request.allowOnly(Set.of());
-            return Handler.blocking(_ -> metrics.scrape());
+            return Handler.blocking(_ -> bank == null ? metrics.scrape() : metrics.scrapeOnly("bank", bank));
         });
         api.add(
                 "GET",
@@ -40,11 +46,8 @@ final class OperatorRoutes {
 
     /// For a load balancer, which must not drop a process for all its banks because one cannot pay.
     private static Response healthOf(Api api, String bank) {
-        var named = api.tenants().stream()
-                .filter(tenant -> tenant.name().equals(bank))
-                .toList();
-        if (named.isEmpty()) throw new HttpError(404, "unknown_bank", "this process serves no such bank");
-        return health(named);
+        if (!api.banks().contains(bank)) throw new HttpError(404, "unknown_bank", "this process serves no such bank");
+        return health(List.of(api.tenant(bank)));
     }
 
     /// Green only if every one of these banks can pay. The code is the first bank's problem, and the message has them

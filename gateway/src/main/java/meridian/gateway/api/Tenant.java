@@ -107,7 +107,7 @@ public final class Tenant {
         return hosted.gateway();
     }
 
-    String name() {
+    public String name() {
         return name;
     }
 

@@ -7,7 +7,6 @@ import meridian.client.Answer;
 import meridian.client.Lookup;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.OrderForm;
-import meridian.gateway.json.Orders;
 import meridian.gateway.json.OutcomeJson;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.operation.Kind;
@@ -51,8 +50,7 @@ final class TransferRoutes {
     private static CompletionStage<Response> cancel(Call call) {
         call.request().requireNoBody();
         var cancel = new Operation.Cancel(id(call));
-        return Outcomes.submit(
-                call, Orders.of(call.gateway().bank(), call.request().pathParameter("id"), cancel));
+        return MixedOperations.submit(call, call.request().pathParameter("id"), cancel);
     }
 
     private static UUID id(Call call) {

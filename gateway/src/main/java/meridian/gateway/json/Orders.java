@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.json.JsonMapper;
 
 /// A request body of one operation or an array of them. The whole body is read before anything is sent, so one that
 /// is cut short or broken pays nothing, while an invalid element stops only itself and those linked to it.
@@ -59,7 +58,7 @@ public final class Orders {
 
     /// Reads a body, and throws [Invalid] if it is not JSON or has too many elements.
     public static Orders read(byte[] body, OrderForm form, Vocabulary vocabulary) {
-        try (JsonParser parser = JsonMapper.shared().createParser(body)) {
+        try (JsonParser parser = Bodies.parser(body)) {
             JsonToken first = parser.nextToken();
             if (first == null) throw new Invalid("malformed_json", "the body is empty");
             var orders = new Orders(

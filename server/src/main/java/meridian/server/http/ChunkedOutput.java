@@ -1,6 +1,5 @@
 package meridian.server.http;
 
-import java.util.Arrays;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -8,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 
 /// A response body as a blocking stream. At most one chunk is in flight while the next is filled.

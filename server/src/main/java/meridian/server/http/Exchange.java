@@ -1,7 +1,5 @@
 package meridian.server.http;
 
-import meridian.server.http.Request.TimeLimit;
-import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.time.Duration;
@@ -10,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.server.http.Request.TimeLimit;
 import meridian.server.http.Routes.Handler;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +119,9 @@ final class Exchange {
     private void awaitTurn(Channel channel, Duration patience) {
         Semaphore turns = party.turnsAt(request.route());
         TimeLimit limit = request.timeLimit();
-        long waitNanos = Math.min(patience.toNanos(), limit == null ? Long.MAX_VALUE : limit.timeout().toNanos());
+        long waitNanos = Math.min(
+                patience.toNanos(),
+                limit == null ? Long.MAX_VALUE : limit.timeout().toNanos());
         try {
             if (turns.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
                 turn = turns;
@@ -140,7 +142,8 @@ final class Exchange {
         charged.addAndGet(more);
     }
 
-    /// Call it once, when the answer has left or never will. A handler that was given up on stays charged until it ends.
+    /// Call it once, when the answer has left or never will. A handler that was given up on stays charged until it
+    /// ends.
     void release() {
         if (work == null) giveBack();
         else work.whenComplete((_, _) -> giveBack());

@@ -48,7 +48,8 @@ final class HalfClosingTls extends SslHandler {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof ChannelInputShutdownEvent) {
-            var _ = handshakeFuture().addListener(_ -> IoThreads.execute(context.channel().eventLoop(), () -> end(context)));
+            var _ = handshakeFuture()
+                    .addListener(_ -> IoThreads.execute(context.channel().eventLoop(), () -> end(context)));
         } else {
             super.userEventTriggered(context, event);
         }
@@ -58,6 +59,7 @@ final class HalfClosingTls extends SslHandler {
         if (hasEnded) return;
         hasEnded = true;
         IoThreads.execute(
-                context.channel().eventLoop(), () -> context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE));
+                context.channel().eventLoop(),
+                () -> context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE));
     }
 }

@@ -23,7 +23,8 @@ final class Overdue {
             if (instead != null) answer.completeExceptionally(instead);
         };
         Future<?> looks = channel.eventLoop()
-                .scheduleWithFixedDelay(look, limit.timeout().toNanos() + GRACE_NANOS, GRACE_NANOS, TimeUnit.NANOSECONDS);
+                .scheduleWithFixedDelay(
+                        look, limit.timeout().toNanos() + GRACE_NANOS, GRACE_NANOS, TimeUnit.NANOSECONDS);
         work.whenComplete((response, failure) -> {
             if (failure != null) answer.completeExceptionally(failure);
             else if (!answer.complete(response)) discard(response, channel);

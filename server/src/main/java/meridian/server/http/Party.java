@@ -21,7 +21,13 @@ final class Party {
     private final Executor workers;
     private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
 
-    Party(Quota bytes, Quota connections, long bytesPerSecond, long nanosPerSecond, long costlyPerSecond, Executor workers) {
+    Party(
+            Quota bytes,
+            Quota connections,
+            long bytesPerSecond,
+            long nanosPerSecond,
+            long costlyPerSecond,
+            Executor workers) {
         this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
         this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.nanosPerSecond = nanosPerSecond;

@@ -1,13 +1,13 @@
 package meridian.server.http;
 
-import io.netty.handler.codec.http.HttpMessage;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.util.AsciiString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import java.util.List;
 
 /// Netty's decoder, made to stop at any point. Not reading the socket is too coarse, since one read can hold

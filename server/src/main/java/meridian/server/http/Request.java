@@ -2,18 +2,18 @@ package meridian.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
-import java.util.function.Supplier;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,10 @@ public final class Request {
     private long arrivedNanos = System.nanoTime();
     private @Nullable TimeLimit timeLimit;
 
-    /// @param giveUp is asked now and then once the time is over, for an answer in place of the handler's. It returns
+    /// How long a caller will wait.
+    ///
+    /// @param giveUp is asked now and then once the time is over, for an answer in place of the handler's. It
+    returns
     ///     null while the handler can be trusted to end by itself
     public record TimeLimit(Duration timeout, Supplier<@Nullable HttpError> giveUp) {}
 
@@ -201,7 +204,9 @@ public final class Request {
         int bytes = COPIES_OF_A_URL * head.uri().length();
         for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
             var header = all.next();
-            bytes += BYTES_OF_A_HEADER + header.getKey().length() + header.getValue().length();
+            bytes += BYTES_OF_A_HEADER
+                    + header.getKey().length()
+                    + header.getValue().length();
         }
         return bytes;
     }

@@ -106,7 +106,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         try {
             if (part.decoderResult().isFailure()) {
                 manner = Manner.LAST;
-                throw new HttpError(400, "malformed_request", "this is not HTTP, or its headers are too long or too many");
+                throw new HttpError(
+                        400, "malformed_request", "this is not HTTP, or its headers are too long or too many");
             }
             if (part instanceof HttpRequest head) begin(head);
             if (current != null && part instanceof HttpContent content) {
@@ -177,7 +178,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void dispatch(Exchange exchange) {
-        CompletionStage<Response> answer = exchange.start(channel, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
+        CompletionStage<Response> answer = exchange.start(
+                channel, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
         if (exchange.isLarge()) pause();
         current = null;
         responses.enqueue(answer, exchange, manner);

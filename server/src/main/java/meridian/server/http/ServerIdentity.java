@@ -1,8 +1,8 @@
 package meridian.server.http;
 
-import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;

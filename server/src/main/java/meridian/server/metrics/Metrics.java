@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import meridian.protocol.json.Json;
 import meridian.protocol.message.Lane;
@@ -125,5 +127,15 @@ public final class Metrics {
     /// The answer to `GET /metrics`.
     public Response scrape() {
         return Response.text(200, CONTENT_TYPE, registry.scrape());
+    }
+
+    /// The same, without the series that have another value for this tag.
+    public Response scrapeOnly(String tag, String value) {
+        var others = Pattern.compile("[{,]" + Pattern.quote(tag) + "=\"(?!" + Pattern.quote(value) + "\")");
+        String kept = registry.scrape()
+                .lines()
+                .filter(others.asPredicate().negate())
+                .collect(Collectors.joining("\n", "", "\n"));
+        return Response.text(200, CONTENT_TYPE, kept);
     }
 }

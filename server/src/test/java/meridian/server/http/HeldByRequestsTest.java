@@ -41,19 +41,25 @@ class HeldByRequestsTest {
 
     @BeforeEach
     void serve() {
-        routes.add("POST", "/pay", _ -> Handler.immediate(request -> {
-            threads.add(Thread.currentThread().getName());
-            sizes.add(request.body().length);
-            return OK;
-        }));
+        routes.add(
+                "POST",
+                "/pay",
+                _ -> Handler.immediate(request -> {
+                    threads.add(Thread.currentThread().getName());
+                    sizes.add(request.body().length);
+                    return OK;
+                }));
         routes.add("POST", "/wait", _ -> _ -> {
             started.release();
             return gate;
         });
-        routes.add("POST", "/work", _ -> Handler.immediate(_ -> {
-            for (long start = System.nanoTime(); System.nanoTime() - start < 1_000_000; ) Thread.onSpinWait();
-            return OK;
-        }));
+        routes.add(
+                "POST",
+                "/work",
+                _ -> Handler.immediate(_ -> {
+                    for (long start = System.nanoTime(); System.nanoTime() - start < 1_000_000; ) Thread.onSpinWait();
+                    return OK;
+                }));
         var hung = new Request.TimeLimit(Duration.ZERO, () -> new HttpError(503, "unavailable", "it hangs"));
         routes.add("POST", "/hang", head -> {
             head.limitTime(hung);
@@ -84,7 +90,9 @@ class HeldByRequestsTest {
 
     @Test
     void eachRequestOfAConnectionMayHaveAHundredHeaders() throws Exception {
-        assertEquals(3, count("200 OK", request("/pay", "good", "a:b\r\n".repeat(97), 0).repeat(3)));
+        assertEquals(
+                3,
+                count("200 OK", request("/pay", "good", "a:b\r\n".repeat(97), 0).repeat(3)));
     }
 
     @Test
@@ -99,7 +107,8 @@ class HeldByRequestsTest {
 
     @Test
     void aBodyOfManyElementsLeavesTheSocketsThreadAndKeepsItsPlace() throws Exception {
-        assertEquals(40, count("200 OK", (request("/pay", "good", "", 9000) + request("/pay", "good", "", 1)).repeat(20)));
+        assertEquals(
+                40, count("200 OK", (request("/pay", "good", "", 9000) + request("/pay", "good", "", 1)).repeat(20)));
 
         for (int i = 0; i < sizes.size(); i += 2) {
             assertEquals(List.of(9000, 1), sizes.subList(i, i + 2));

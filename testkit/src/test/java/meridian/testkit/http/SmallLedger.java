@@ -3,6 +3,7 @@ package meridian.testkit.http;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import meridian.client.core.Gateway;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -160,6 +161,10 @@ final class SmallLedger implements AutoCloseable {
 
     Genesis genesis() {
         return genesis;
+    }
+
+    Gateway gatewayOf(String bank) {
+        return ((GatewayProcess) requireNonNull(running.get(GATEWAY))).gateway(bank);
     }
 
     Path settingsOf(String process) {
