@@ -7,6 +7,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,7 +72,8 @@ public final class GatewayProcess implements AutoCloseable {
         return start(settings, settings.data(), tuning);
     }
 
-    /// Returns once it listens. Calls that come before a bank's opening is certified wait for it.
+    /// Returns once every bank is restored, and serves each as soon as it is. Calls that come before a bank's opening
+    /// is certified wait for it.
     ///
     /// @throws StartupException if the settings, keys, data folder or port cannot be used
     public static GatewayProcess start(GatewaySettings settings, Path data, ClientSettings tuning) {
@@ -108,16 +110,19 @@ public final class GatewayProcess implements AutoCloseable {
         var host = resources.add(new GatewayHost());
         resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
 
-        var opening = new LinkedHashMap<HostedBank, Future<HostedGateway>>();
+        var opening = new ArrayList<Future<Map<Token, Caller>>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
-            configs.forEach((bank, config) -> opening.put(bank, openers.submit(() -> host.open(config))));
+            configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
+                Tenant tenant = admit(bank, host.open(config), directory, requireNonNull(saltKeys.get(bank)), metrics);
+                var own = new LinkedHashMap<Token, Caller>();
+                for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
+                api.serve(own);
+                return own;
+            })));
         }
         var byToken = new LinkedHashMap<Token, Caller>();
-        opening.forEach((bank, hosted) -> {
-            Tenant tenant = admit(bank, opened(hosted), directory, requireNonNull(saltKeys.get(bank)), metrics);
-            for (Grant grant : bank.grants()) byToken.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
-        });
-        api.serve(byToken);
+        opening.forEach(callers -> byToken.putAll(opened(callers)));
+        byToken.values().forEach(caller -> tenants.put(caller.tenant().name(), caller.tenant()));
         rehearsal = byToken.values().stream()
                 .filter(caller -> caller.grant().scopes().contains(Scope.PAY))
                 .findFirst()
@@ -148,7 +153,7 @@ public final class GatewayProcess implements AutoCloseable {
         return tokens;
     }
 
-    private static HostedGateway opened(Future<HostedGateway> finished) {
+    private static <T> T opened(Future<T> finished) {
         if (finished.state() == Future.State.SUCCESS) return finished.resultNow();
         if (finished.exceptionNow() instanceof RuntimeException refusal) throw refusal;
         throw new IllegalStateException("a bank's gateway could not be opened", finished.exceptionNow());
@@ -165,10 +170,7 @@ public final class GatewayProcess implements AutoCloseable {
     private Tenant admit(
             HostedBank bank, HostedGateway hosted, DirectoryFile directory, SaltKeys saltKeys, Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        var tenant =
-                new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
-        tenants.put(bank.bank(), tenant);
-        return tenant;
+        return new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
     }
 
     private static GatewayConfig configure(

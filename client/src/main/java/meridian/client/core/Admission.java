@@ -48,6 +48,7 @@ final class Admission {
     static void admit(
             GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
         new Admission(store, outbox, callers, submission, denial).run();
+        submission.lookedAt();
     }
 
     /// Answers the positions whose ids are known, and leaves the rest as they are.

@@ -80,7 +80,7 @@ final class Callers {
     void update(Submission submission) {
         if (submission.isAnswered()) {
             if (waiting.remove(submission)) count(submission, -1);
-            submission.future().complete(submission);
+            submission.handBack();
         } else if (waiting.add(submission)) {
             count(submission, 1);
             sweepBy(submission.expiryNanos());

@@ -93,9 +93,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     GatewayStatus status() {
-        boolean isStale = loop.nanoTime() - measuredNanos > STALE_NANOS;
+        boolean isStale = isStale();
         GatewayStatus last = status;
         return isStale && last.canPay() ? last.withProblem(Reasons.STALLED) : last;
+    }
+
+    boolean isStale() {
+        return loop.nanoTime() - measuredNanos > STALE_NANOS;
     }
 
     void start() {

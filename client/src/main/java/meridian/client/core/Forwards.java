@@ -84,7 +84,8 @@ final class Forwards {
         Line current = line;
         if (current == null) return;
         for (byte[] message : current.receive(frame)) {
-            switch (Errand.decode(message)) {
+            switch (Errand.decodeIfSound(message)) {
+                case null -> {}
                 case Errand.Submitted submitted -> answer(submitted);
                 case Errand.Found(long number, var lookup) -> {
                     if (lookup != null) floor.returned(lookup.asOf());
@@ -138,6 +139,8 @@ final class Forwards {
         if (call == null) return;
         Submission submission = call.submission;
         onTheLine.remove(submission);
+        if (submitted.runs().stream().mapToLong(Errand.Run::length).sum() != submission.size()) return;
+        submission.lookedAt();
         int position = 0;
         long highest = 0;
         for (Errand.Run run : submitted.runs()) {

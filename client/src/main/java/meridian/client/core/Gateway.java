@@ -133,6 +133,11 @@ public final class Gateway implements Receiver {
         return engine.status();
     }
 
+    /// Whether its loop has not run for two seconds, as with a hung disk. No future completes until it does.
+    public boolean isStalled() {
+        return engine.isStale();
+    }
+
     /// Where the operations that it has signed and had certified spent their time: see [Stage#AT_GATEWAY].
     public StageTotals stages() {
         return engine.tenure.writes().callers().stages();

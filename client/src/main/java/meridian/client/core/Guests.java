@@ -93,7 +93,8 @@ final class Guests {
             }
             if (letter.line() == number) {
                 for (byte[] message : line.receive(letter.frame())) {
-                    if (!isClosed) run(Errand.decode(message));
+                    Errand errand = Errand.decodeIfSound(message);
+                    if (errand != null && !isClosed) run(errand);
                 }
                 tenure.outbox().flush();
             }
@@ -123,12 +124,18 @@ final class Guests {
         }
 
         private void submit(Errand.Submit errand) {
-            var submission = Submission.of(
-                    errand.operations().array(),
-                    errand.turn(),
-                    errand.await(),
-                    loop.nanoTime(),
-                    loop.nanoTime() + errand.timeoutNanos());
+            Submission submission;
+            try {
+                submission = Submission.of(
+                        errand.operations().array(),
+                        errand.turn(),
+                        errand.await(),
+                        loop.nanoTime(),
+                        loop.nanoTime() + errand.timeoutNanos());
+            } catch (IllegalArgumentException _) {
+                return; // A sound spare has checked the same, so nobody waits for an answer.
+            }
+            if (errand.answered().length() > submission.size()) return;
             errand.answered().stream().forEach(submission::skip);
             waiting.add(submission);
             var _ = submission.future().thenAccept(answers -> {

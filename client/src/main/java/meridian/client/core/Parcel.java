@@ -8,8 +8,10 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Status;
@@ -47,8 +49,7 @@ final class Parcel {
     private final long begunNanos;
     private long sealedNanos;
     private long signedNanos;
-    private final List<Run> runs = new ArrayList<>(2);
-    private int pruneAtRuns = 64;
+    private final SequencedSet<Run> runs = new LinkedHashSet<>(4);
     private byte[] operations;
     private int[] offsets = new int[4];
     private int count;
@@ -186,9 +187,10 @@ final class Parcel {
         if (!extendLastRun(slot, submission, position, reason)) add(new Run(submission, position, slot, reason, false));
     }
 
+    /// Callers may retry for as long as an outage lasts, and one that has left is charged to nobody.
     private void add(Run run) {
         runs.add(run);
-        if (runs.size() >= pruneAtRuns) forgetDepartedCallers();
+        run.submission.whenHandedBack(() -> runs.remove(run));
     }
 
     /// Answers those of its callers who take an early certificate.
@@ -264,11 +266,5 @@ final class Parcel {
                 && Objects.equals(last.conflict, conflict);
         if (adjoins) last.length++;
         return adjoins;
-    }
-
-    /// Callers may retry for as long as an outage lasts.
-    private void forgetDepartedCallers() {
-        runs.removeIf(run -> run.submission.isAnswered());
-        pruneAtRuns = 64 + 2 * runs.size();
     }
 }

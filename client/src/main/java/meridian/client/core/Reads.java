@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import meridian.client.Answer;
 import meridian.client.Feed;
@@ -31,6 +32,13 @@ final class Reads {
     private static final long RETRY_NANOS = 20_000_000;
     private static final int MAX_WAITING = 65_536;
 
+    /// Fails an attempt that is worth making again.
+    private static final class NotYet extends RuntimeException {
+        NotYet(String why) {
+            super(why, null, false, false);
+        }
+    }
+
     record Head(BankProof proof, Anchor anchor) {}
 
     private final int bank;
@@ -40,7 +48,7 @@ final class Reads {
     private final Queries queries;
     private final Tenure tenure;
     private final Spare spare;
-    private final List<CompletableFuture<Boolean>> paused = new ArrayList<>();
+    private final List<Runnable> paused = new ArrayList<>();
 
     Reads(
             Environment environment,
@@ -65,8 +73,11 @@ final class Reads {
     }
 
     <T> CompletableFuture<T> onceOpen(long deadlineNanos, Supplier<CompletableFuture<T>> read) {
-        if (tenure.state() != GatewayState.OPENING) return whileLive(read);
-        return later(deadlineNanos, "the gateway is still opening", read);
+        return retrying(deadlineNanos, () -> ifOpen(read), read);
+    }
+
+    private <T> CompletableFuture<T> ifOpen(Supplier<CompletableFuture<T>> read) {
+        return tenure.state() == GatewayState.OPENING ? later("the gateway is still opening") : whileLive(read);
     }
 
     /// The bank's state, which is also compared with the gateway's own chain.
@@ -101,14 +112,17 @@ final class Reads {
     /// An outcome never changes, so the index answers for it. "Unused" and "pending" need a certified head with no
     /// batch unknown here, and only the writer knows what is on its way.
     CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos) {
+        Supplier<CompletableFuture<Lookup>> attempt = () -> lookUpOnce(id, minHeight, deadlineNanos);
+        return retrying(deadlineNanos, attempt, attempt);
+    }
+
+    private CompletableFuture<Lookup> lookUpOnce(UUID id, long minHeight, long deadlineNanos) {
         Lookup known = find(id);
         if (isCertified(known) && known.asOf() >= minHeight) return completedFuture(known);
-        Supplier<CompletableFuture<Lookup>> again = () -> lookup(id, minHeight, deadlineNanos);
         if (known.answer() == null && tenure.seeksWriter() && !tenure.isOpening()) {
             return spare.lookUp(id, floor(minHeight), deadlineNanos)
-                    .thenCompose(found -> found != null
-                            ? completedFuture(found)
-                            : later(deadlineNanos, "the bank's writer did not answer", again));
+                    .thenCompose(found ->
+                            found != null ? completedFuture(found) : later("the bank's writer did not answer"));
         }
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Lookup found = find(id);
@@ -120,7 +134,7 @@ final class Reads {
                     : last.sequence() <= tenure.chain().length();
             long asOf = head.anchor.commit().height();
             if (holds) return completedFuture(new Lookup(found.answer(), found.kind(), asOf));
-            return later(deadlineNanos, "the gateway is behind its chain", again);
+            return later("the gateway is behind its chain");
         });
     }
 
@@ -148,15 +162,18 @@ final class Reads {
 
     /// The positions of the ids that are known here, once that covers every batch up to the bank's head.
     CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
-        return head(minHeight, deadlineNanos)
-                .thenCompose(head -> usedAmong(ids, head.proof.state().head(), deadlineNanos));
+        return head(minHeight, deadlineNanos).thenCompose(head -> {
+            Supplier<CompletableFuture<BitSet>> attempt =
+                    () -> usedAmong(ids, head.proof.state().head());
+            return retrying(deadlineNanos, attempt, attempt);
+        });
     }
 
-    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last, long deadlineNanos) {
+    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last) {
         boolean hasIndexed =
                 last.sequence() <= tenure.chain().length() && tenure.chain().unindexedOperations() == 0;
         if (!hasIndexed && !tenure.knowsAllUpTo(last)) {
-            return later(deadlineNanos, "the gateway is behind its chain", () -> usedAmong(ids, last, deadlineNanos));
+            return later("the gateway is behind its chain");
         }
         var used = new BitSet();
         for (int i = 0; i < ids.size(); i++) used.set(i, find(ids.get(i)).answer() != null);
@@ -180,7 +197,7 @@ final class Reads {
     void wake() {
         var woken = List.copyOf(paused);
         paused.clear();
-        woken.forEach(pause -> pause.complete(true));
+        woken.forEach(Runnable::run);
     }
 
     /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
@@ -201,13 +218,35 @@ final class Reads {
         return Math.max(minHeight, certificates.height());
     }
 
-    private <T> CompletableFuture<T> later(long deadlineNanos, String why, Supplier<CompletableFuture<T>> read) {
-        if (deadlineNanos - loop.nanoTime() <= 0 || paused.size() >= MAX_WAITING) {
-            return failedFuture(new UnavailableException(why));
-        }
-        var pause = new CompletableFuture<Boolean>();
+    private static <T> CompletableFuture<T> later(String why) {
+        return failedFuture(new NotYet(why));
+    }
+
+    /// No attempt refers to the one before it, so a read takes no more memory the longer it waits.
+    private <T> CompletableFuture<T> retrying(
+            long deadlineNanos, Supplier<CompletableFuture<T>> first, Supplier<CompletableFuture<T>> again) {
+        var result = new CompletableFuture<T>();
+        follow(first.get(), deadlineNanos, again, result);
+        return result;
+    }
+
+    private <T> void follow(
+            CompletableFuture<T> attempt,
+            long deadlineNanos,
+            Supplier<CompletableFuture<T>> again,
+            CompletableFuture<T> result) {
+        var _ = attempt.whenComplete((value, failure) -> {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            if (failure == null) result.complete(value);
+            else if (!(cause instanceof NotYet)) result.completeExceptionally(failure);
+            else if (deadlineNanos - loop.nanoTime() <= 0 || paused.size() >= MAX_WAITING)
+                result.completeExceptionally(new UnavailableException(String.valueOf(cause.getMessage())));
+            else pause(() -> follow(completedFuture(again).thenCompose(this::ifOpen), deadlineNanos, again, result));
+        });
+    }
+
+    private void pause(Runnable retry) {
         if (paused.isEmpty()) loop.after(RETRY_NANOS, this::wake);
-        paused.add(pause);
-        return pause.thenCompose(_ -> onceOpen(deadlineNanos, read));
+        paused.add(retry);
     }
 }

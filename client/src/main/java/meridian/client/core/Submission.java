@@ -2,7 +2,9 @@ package meridian.client.core;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answers;
 import meridian.client.Await;
@@ -34,7 +36,12 @@ final class Submission implements Answers {
     private final byte[] operations;
     private final Await await;
     private final @Nullable Turn turn;
+    private final List<Runnable> atEnd = new ArrayList<>(1);
     private int unanswered;
+
+    /// One with a label and no operation has nothing to answer, but others may follow it.
+    private boolean awaitsLook;
+
     private boolean hasOpenAnswer;
     private boolean isForwarded;
     private boolean mayBeSigned;
@@ -53,6 +60,7 @@ final class Submission implements Answers {
         replays = new boolean[count];
         bases = new Basis[count];
         unanswered = count;
+        awaitsLook = count == 0 && turn != null;
     }
 
     /// Checks on the caller's thread that the operations can be put into batches.
@@ -80,6 +88,22 @@ final class Submission implements Answers {
 
     CompletableFuture<Answers> future() {
         return future;
+    }
+
+    /// For whatever refers to it, and must let go once its caller has left.
+    void whenHandedBack(Runnable action) {
+        atEnd.add(action);
+    }
+
+    void handBack() {
+        atEnd.forEach(Runnable::run);
+        atEnd.clear();
+        future.complete(this);
+    }
+
+    /// The bank's writer has dealt with it.
+    void lookedAt() {
+        awaitsLook = false;
     }
 
     byte[] operations() {
@@ -140,7 +164,7 @@ final class Submission implements Answers {
     }
 
     boolean isAnswered() {
-        return unanswered == 0;
+        return unanswered == 0 && !awaitsLook;
     }
 
     BitSet answered() {
@@ -185,6 +209,7 @@ final class Submission implements Answers {
     }
 
     void answerRest(Status status, String reason) {
+        awaitsLook = false;
         for (int position = 0; position < size(); position++) answer(position, status, reason);
     }
 

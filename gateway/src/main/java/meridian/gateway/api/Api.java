@@ -1,7 +1,6 @@
 package meridian.gateway.api;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.Invalid;
@@ -37,8 +37,9 @@ public final class Api {
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Routes routes;
-    private volatile @Nullable Map<Token, Caller> callers;
-    private volatile List<Tenant> tenants = List.of();
+    private final Map<Token, String> banks;
+    private final Map<Token, Caller> callers = new ConcurrentHashMap<>();
+    private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
 
     /// `loopback` says whether only this machine can call. `banks` names each token's bank, to whose share of the
     /// server its requests are charged.
@@ -56,6 +57,7 @@ public final class Api {
     }
 
     private Api(Map<Token, String> banks) {
+        this.banks = Map.copyOf(banks);
         routes = new Routes(banks);
     }
 
@@ -71,10 +73,10 @@ public final class Api {
         return routes;
     }
 
-    /// Until this is called, callers are told that the gateway is starting.
+    /// Until this is called for a bank, its callers are told that the gateway is starting. Any thread may call it.
     public void serve(Map<Token, Caller> byToken) {
-        tenants = byToken.values().stream().map(Caller::tenant).distinct().toList();
-        callers = Map.copyOf(byToken);
+        callers.putAll(byToken);
+        byToken.values().forEach(caller -> tenants.put(caller.tenant().name(), caller.tenant()));
     }
 
     /// Adds a route that takes only the given query parameters. A GET needs the scope `read`. Anything else needs
@@ -104,21 +106,34 @@ public final class Api {
             Set<String> parameters,
             boolean isCostly,
             Endpoint endpoint) {
+        boolean isRead = method.equals("GET");
         boolean isLogged = scopes.contains(Scope.OPERATE);
         routes.add(method, pattern, head -> {
             Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
-            if (method.equals("GET") || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
+            if (isRead || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
+            if (parameters.contains("timeout_ms")) {
+                head.limitTime(new Request.TimeLimit(Call.timeoutOf(head, isRead), () -> hung(caller, isRead)));
+            }
             Handler handler = request -> run(endpoint, new Call(caller, request));
             if (isCostly) handler = Handler.costly(handler);
             return isLogged ? Audit.logging(caller.name(), handler) : handler;
         });
     }
 
+    /// Timeouts are kept by the bank's own thread, so they stop when it does.
+    private static @Nullable HttpError hung(Caller caller, boolean isRead) {
+        if (!caller.tenant().gateway().isStalled()) return null;
+        return isRead
+                ? new HttpError(503, "unavailable", "the gateway has stalled")
+                : new HttpError(500, "internal_error", "the gateway has stalled, so the outcome is unknown");
+    }
+
     Caller authorize(Request request, List<Scope> anyOf) {
         Token token = Token.shownBy(request);
-        Caller caller = token == null ? null : byToken().get(token);
-        if (caller == null) throw Token.unauthorized();
+        if (token == null || !banks.containsKey(token)) throw Token.unauthorized();
+        Caller caller = callers.get(token);
+        if (caller == null) throw starting();
         for (Scope scope : anyOf) {
             if (caller.may(scope)) return caller;
         }
@@ -126,15 +141,19 @@ public final class Api {
         throw new HttpError(403, Caller.MISSING_SCOPE, caller.lacks(anyOf.getFirst()));
     }
 
-    Collection<Tenant> tenants() {
-        var _ = byToken();
-        return tenants;
+    List<String> banks() {
+        return banks.values().stream().distinct().sorted().toList();
     }
 
-    private Map<Token, Caller> byToken() {
-        Map<Token, Caller> known = callers;
-        if (known == null) throw new HttpError(503, "starting", "the gateway is starting");
-        return known;
+    /// One of [#banks].
+    Tenant tenant(String bank) {
+        Tenant tenant = tenants.get(bank);
+        if (tenant == null) throw starting();
+        return tenant;
+    }
+
+    private static HttpError starting() {
+        return new HttpError(503, "starting", "the gateway is starting");
     }
 
     private static CompletionStage<Response> run(Endpoint endpoint, Call call) {

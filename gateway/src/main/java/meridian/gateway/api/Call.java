@@ -89,12 +89,17 @@ record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterChe
         return request.queryNumber("min_height", 0, Long.MAX_VALUE);
     }
 
+    static Duration timeoutOf(Request request, boolean isRead) {
+        return Duration.ofMillis(request.queryNumber("timeout_ms", isRead ? READ_MILLIS : WRITE_MILLIS, MAX_MILLIS));
+    }
+
+    /// What is left of it, so that all the steps of a call end by one deadline.
     Duration readTimeout() {
-        return Duration.ofMillis(request.queryNumber("timeout_ms", READ_MILLIS, MAX_MILLIS));
+        return request.leftOf(timeoutOf(request, true));
     }
 
     Duration writeTimeout() {
-        return Duration.ofMillis(request.queryNumber("timeout_ms", WRITE_MILLIS, MAX_MILLIS));
+        return request.leftOf(timeoutOf(request, false));
     }
 
     Await await() {

@@ -1,11 +1,14 @@
 package meridian.gateway.api;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import meridian.client.Feed;
-import meridian.client.UnavailableException;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
@@ -17,6 +20,8 @@ import tools.jackson.core.JsonGenerator;
 final class FeedRoutes {
     /// Longer pages are written off the connection's thread, as the caller takes them.
     private static final int ENTRIES_WRITTEN_AT_ONCE = 256;
+
+    private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(2);
 
     private FeedRoutes() {}
 
@@ -39,37 +44,42 @@ final class FeedRoutes {
         });
     }
 
-    /// The feed settles what a missing receipt means: nothing of the bank's is there, or the nodes cannot prove it
-    /// yet.
+    /// No node can prove that a position has no operation, so the first attempt is short. The feed then settles what
+    /// a missing receipt means: it has nothing there, or the nodes need more time.
     private static CompletionStage<Response> receipt(Call call) {
         long height = call.pathNumber("height", 1, Long.MAX_VALUE);
         int index = (int) call.pathNumber("index", 0, Integer.MAX_VALUE);
-        long minHeight = call.minHeight();
-        Duration timeout = call.readTimeout();
         var gateway = call.gateway();
         // The entry's height is no floor of the caller's, so it must not stand in for the confirmation of one.
-        var floor = gateway.certifiedHeight(minHeight, timeout).thenApply(seen -> Math.max(seen, height));
-        return gateway.receiptAt(height, index, timeout)
+        var floor =
+                gateway.certifiedHeight(call.minHeight(), call.readTimeout()).thenApply(seen -> Math.max(seen, height));
+        Function<Receipt, CompletionStage<Response>> found = receipt -> call.answer(
+                floor.thenCompose(least -> gateway.certifiedHeight(least, call.readTimeout())),
+                asOf -> Response.json(200, call.toJson(receipt).put("as_of", asOf)));
+        Duration first =
+                Collections.min(List.of(FIRST_ATTEMPT, call.readTimeout().dividedBy(2)));
+        return gateway.receiptAt(height, index, first)
                 .handle((receipt, _) -> receipt)
                 .thenCompose(receipt -> {
-                    if (receipt != null && isParty(gateway.bank(), receipt)) {
-                        return call.answer(
-                                floor.thenCompose(least -> gateway.certifiedHeight(least, timeout)),
-                                asOf -> Response.json(200, call.toJson(receipt).put("as_of", asOf)));
-                    }
-                    return call.answer(
-                            floor.thenCompose(least -> gateway.feed(height, index, least, timeout)),
-                            feed -> absent(feed, height, index));
+                    if (receipt != null && isParty(gateway.bank(), receipt)) return found.apply(receipt);
+                    return floor.thenCompose(least -> gateway.feed(height, index, least, call.readTimeout()))
+                            .thenComposeAsync(
+                                    feed -> hasOperation(feed, height, index)
+                                            ? gateway.receiptAt(height, index, call.readTimeout())
+                                                    .thenCompose(found)
+                                            : CompletableFuture.completedFuture(Call.notFound(
+                                                    "unknown_entry",
+                                                    "this bank's feed has no operation there",
+                                                    feed.asOf())),
+                                    call.request().thread());
                 });
     }
 
-    private static Response absent(Feed feed, long height, int index) {
-        boolean hasOperation = feed.entries().stream()
+    private static boolean hasOperation(Feed feed, long height, int index) {
+        return feed.entries().stream()
                 .filter(entry -> entry.height() == height && entry.index() == index)
                 .anyMatch(entry ->
                         entry.event() != FeedEntry.Event.HOLD_EXPIRED && entry.event() != FeedEntry.Event.DAY_CLOSED);
-        if (hasOperation) throw new UnavailableException("no node proved the receipt in time");
-        return Call.notFound("unknown_entry", "no operation there concerns this bank", feed.asOf());
     }
 
     /// The other bank learns of an operation only if it applied, as in its feed.

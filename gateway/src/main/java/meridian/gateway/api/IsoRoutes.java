@@ -35,6 +35,9 @@ import meridian.server.http.Response;
 final class IsoRoutes {
     static final String XML = "application/xml";
 
+    /// About the least that a sound one takes in a body. An empty one takes a few bytes, and as much memory.
+    private static final long BYTES_OF_A_TRANSACTION = 400;
+
     private IsoRoutes() {}
 
     static void addTo(Api api) {
@@ -50,6 +53,13 @@ final class IsoRoutes {
 
     private static CompletionStage<Response> pay(Call call) {
         Document document = Pacs008.read(new ByteArrayInputStream(call.request().body()), Orders.MAX_ELEMENTS);
+        int count = document.unhandled().size()
+                + document.messages().stream()
+                        .mapToInt(message -> message.transactions().size())
+                        .sum();
+        if (call.rosterCheck() == Call.RosterCheck.NOT_MADE)
+            call.request()
+                    .chargeFor(count * BYTES_OF_A_TRANSACTION - call.request().body().length);
         // A BIC can change, so the founding roster will not do for one.
         boolean wasProven = call.gateway().hasProvenRoster();
         List<Payment> payments = translate(call, document);
@@ -75,14 +85,11 @@ final class IsoRoutes {
                 .filter(each -> each.obstacle() == Obstacle.FOREIGN_ACCOUNT)
                 .toList();
         if (foreign.isEmpty()) return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
-        long startNanos = System.nanoTime();
         return settler(call)
                 .settle(foreign, Rejecting.ALL, null, call.await(), call.writeTimeout())
                 .thenCompose(found -> {
                     if (isAnyHeld(foreign, found)) {
-                        Duration left = call.writeTimeout().minusNanos(System.nanoTime() - startNanos);
-                        return settle(
-                                call, instructions, Rejecting.ALL, left.isNegative() ? Duration.ZERO : left, report);
+                        return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
                     }
                     if (found.stream().noneMatch(each -> each.answer().status().isOpen()))
                         throw Invalid.foreignAccount();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import meridian.gateway.json.Bodies;
 import meridian.gateway.json.Fields;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
@@ -33,7 +34,7 @@ public final class InstructionJson {
 
     /// Reads a body, and throws [Invalid] if any element is wrong.
     public static List<Instruction> read(byte[] body, Vocabulary words) {
-        try (JsonParser parser = JsonMapper.shared().createParser(body)) {
+        try (JsonParser parser = Bodies.parser(body)) {
             if (parser.nextToken() != JsonToken.START_ARRAY) throw new Invalid("malformed_json", "expected an array");
             var instructions = new ArrayList<Instruction>();
             var fields = new Fields(FIELDS);

@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import com.ctc.wstx.util.SymbolTable;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import java.io.InputStream;
@@ -134,11 +135,16 @@ public final class Pacs008 {
     }
 
     private static XMLInputFactory parsers() {
-        var factory = new WstxInputFactory();
+        var factory = new WstxInputFactory() {
+            /// The inherited version keeps the names of each document for the whole process, whatever their length.
+            @Override
+            public synchronized void updateSymbolTable(SymbolTable met) {}
+        };
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, 100);
         factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, 1 << 20);
+        factory.getConfig().doInternNsURIs(false);
         // Lazy parsing would report some errors later, and as unchecked exceptions.
         factory.getConfig().doParseLazily(false);
         return factory;

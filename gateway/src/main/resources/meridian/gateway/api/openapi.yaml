@@ -424,7 +424,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Prometheus metrics. Off loopback they need a token
+      summary: Prometheus metrics. Off loopback they need a token, and leave out other banks
       responses:
         "200": { description: The Prometheus text format. }
         default: { $ref: "#/components/responses/Error" }
