@@ -44,9 +44,8 @@ public final class Request {
 
     /// How long a caller will wait.
     ///
-    /// @param giveUp is asked now and then once the time is over, for an answer in place of the handler's. It
-    returns
-    ///     null while the handler can be trusted to end by itself
+    /// @param giveUp is asked now and then once the time is over, for an answer in place of the handler's.
+    ///     It returns null while the handler can be trusted to end by itself
     public record TimeLimit(Duration timeout, Supplier<@Nullable HttpError> giveUp) {}
 
     Request(HttpRequest head, Executor thread) {
