@@ -156,7 +156,7 @@ class CompatibilityTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         cluster/genesis.json | genesis/1 | verify {}/receipt.json --genesis {}/cluster/genesis.json | applied
-        cluster/roster.json | roster/1 | submit --dry-run {}/transfers.csv --dir {}/cluster | valid
+        cluster/roster.json | roster/1 | gateway check-backup B01 {}/gateway --dir {}/cluster | holds 2 ids
         cluster/opening.balances | opening/1 | audit --node core-1 --dir {}/cluster | are sound
         cluster/core-1/settings.json | node/1 | node check-backup core-1 {}/node --dir {}/cluster | the state at height
         node/backup.txt | node-backup/1 | node check-backup core-1 {}/node --dir {}/cluster | the state at height
