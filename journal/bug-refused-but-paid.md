@@ -18,6 +18,8 @@ The TypeScript client also stayed with a cut-off gateway for a partly paid array
 
 **Cost.** Programs that list the statuses need the new one.
 
+**Wrong at first.** Members send only new certificates, so in an outage a writer heard nobody and said `unknown`. It now polls them. That let a writer that had been away count as in touch again, so it must also have proven its head since.
+
 **Not chosen.** `pending` for a gateway that cannot know: it says that the write was taken, and the caller could never give it up. Letting a spare refuse on f+1 members' word:
 the id may still lie in their pools, signed by a writer that has since died.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A gateway kept its list of untold outcomes across its lives, and knew nothing of what its twin had told.
 
-**Fix.** It forgets the list when a life ends, and whenever its twin may have answered alone: the twin has gone silent, or this gateway was frozen, out of touch, or missed its pushes.
+**Fix.** It forgets the list when a life ends, and whenever its twin may have answered alone: the twin has gone silent or has no line, or this gateway was frozen, out of touch, or missed its pushes.
 From then on only a call that came before the batch was signed can be told that its outcome is new.
 
-**Test.** `UnknownFateTest.anOutcomeThatTheSpareHasGivenIsNotCalledNewAfterASecondTakeover`. The fault run again requires every repeat to be marked, at a bank with two gateways too.
+**Test.** `UnknownFateTest.anOutcomeThatTheSpareHasGivenIsNotCalledNewAfterASecondTakeover` and `anOutcomeThatASpareHasGivenAloneIsNotCalledNewAtTheWriter`. The fault run again requires every repeat to be marked, at a bank with two gateways too.
 
 **Cost.** After such a fault, a transfer whose first attempt timed out gets no `replayed: false`.
 

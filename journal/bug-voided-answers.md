@@ -16,6 +16,8 @@ Letters name the restart that their sender knows, so a gateway that has not hear
 
 **Cost.** A rebuild of the index where it held something void. On a ledger that was ever restarted, a gateway that starts and reaches no node cannot answer from its index.
 
+**Wrong at first.** A gateway that heard of the restart after sending its opening began a new life, took that opening for a rival's, and stayed a spare. `EarlyCertificateRestartTest` caught it.
+
 **Not chosen.** Clearing every index at every restart is simpler, but a ceremony may follow the loss of old blocks, and then no index can be rebuilt.
 
 **Left.** A running gateway that has followed a *handover* of the abandoned branch asks only for later ones, and hears of the restart when it is next started.

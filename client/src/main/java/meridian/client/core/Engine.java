@@ -34,6 +34,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private static final long FRESH_NANOS = 200_000_000;
 
     private static final long STALE_NANOS = 2_000_000_000L;
+    private static final long QUIET_NANOS = 550_000_000;
 
     final Inbox inbox;
     final Mail mail;
@@ -368,6 +369,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         subscribe(nodes.members());
         Peer.Node gone = nodes.nextGone();
         if (gone != null) environment.network().send(gone, new ClientMessage.Poll(0));
+        // Members send only new certificates, so in an outage a writer must ask to know that it still hears them.
+        if (tenure.opening() != null && certificates.ageNanos() > QUIET_NANOS)
+            environment.network().broadcast(nodes.members(), new ClientMessage.Poll(0));
         early.present();
         spare.poll();
         rosters.poll();

@@ -40,6 +40,7 @@ final class Fitness {
     private long progressNanos;
     private long servedNanos;
     private long chainLength;
+    private long lostTouchNanos;
     private final long startedNanos;
 
     Fitness(Environment environment, Certificates certificates) {
@@ -47,7 +48,7 @@ final class Fitness {
         bank = environment.bank();
         quorumTimeoutNanos = environment.settings().quorumTimeout().toNanos();
         this.certificates = certificates;
-        startedNanos = ranNanos = tickNanos = progressNanos = loop.nanoTime();
+        startedNanos = lostTouchNanos = ranNanos = tickNanos = progressNanos = loop.nanoTime();
         wokenNanos = lookedNanos = tickNanos - LOOKING_NANOS;
         servedNanos = tickNanos - TAKEOVER_NANOS;
     }
@@ -75,10 +76,15 @@ final class Fitness {
         return !hasQuorum() && loop.nanoTime() - startedNanos >= quorumTimeoutNanos;
     }
 
-    /// Whether the bank's head was still being proven when the last certificate came. If not, this gateway was cut off
-    /// for a while, and another may have taken over.
+    /// Too few members have been heard lately to rule out a takeover.
+    void lostTouch() {
+        lostTouchNanos = loop.nanoTime();
+    }
+
+    /// Whether the bank's head has been proven since [#lostTouch], and until about the last certificate.
     boolean hasLookedToTheEnd() {
-        return loop.nanoTime() - lookedNanos - LAST_LOOK_NANOS < certificates.ageNanos();
+        return lookedNanos - lostTouchNanos >= 0
+                && loop.nanoTime() - lookedNanos - LAST_LOOK_NANOS < certificates.ageNanos();
     }
 
     /// Whether it was frozen until a moment ago, so that what it knows may be old.

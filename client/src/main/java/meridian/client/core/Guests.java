@@ -52,6 +52,7 @@ final class Guests {
 
     void tick() {
         long now = loop.nanoTime();
+        if (bySpare.isEmpty()) tenure.writes().callers().untold().forgetIfTwinned();
         for (Guest guest : List.copyOf(bySpare.values())) {
             if (now - guest.heardNanos > GONE_NANOS) guest.close();
             else if (now - guest.heardNanos > ALONE_NANOS)

@@ -27,7 +27,7 @@ final class Nodes {
     /// A member that is not connected this long after the last one that was is taken to be down.
     private static final long CONNECTING_NANOS = 300_000_000;
 
-    /// A member sends a writer its newest certificate twice a second.
+    /// A member sends a writer a certificate, or answers its poll, twice a second.
     private static final long IN_TOUCH_NANOS = 1_200_000_000;
 
     private static final int TAIL_ATTEMPTS = 4;

@@ -311,7 +311,8 @@ final class Tenure implements BankChain.Listener {
         boolean isOpening = link.batch().header().isOpening();
         boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
         // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
-        if (opening != null && isOpening && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
+        boolean isRivals = isOpening && earlier == null;
+        if (opening != null && isRivals && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
         else if (oursApplied || (opening != null && isOpening)) enter(OPENING, true);
     }
 

@@ -74,6 +74,7 @@ final class Writes {
 
     void tick() {
         turns.forgetDepartedCallers();
+        if (!nodes.areInTouch()) fitness.lostTouch();
         if (!nodes.areInTouch() || fitness.hasJustWoken()) callers.untold().forgetIfTwinned();
         if (!isReleasePlanned) release();
     }

@@ -69,8 +69,14 @@ class UnknownFateTest {
     void aWriterThatHearsTheRemainingMembersRefusesAndSoDoesItsSpare() {
         consortium.runFor(ofSeconds(1));
         loseQuorum();
+        // Then no answer to a question shows that the members are there.
+        consortium.network().drop(sent -> sent.isFrom(writer) && sent.carries(ClientMessage.Query.class));
+        spare.kill();
+        consortium.runFor(ofSeconds(2));
 
         assertEquals(Status.REFUSED, atOnce(writer, transfer()).status());
+        spare.start();
+        consortium.runFor(ofSeconds(3));
         assertEquals(Status.REFUSED, atOnce(spare, transfer()).status());
     }
 
@@ -145,6 +151,22 @@ class UnknownFateTest {
 
         assertEquals(Reasons.NO_QUORUM, spare.core().status().problem());
         assertEquals(Status.UNKNOWN, atOnce(spare, transfer()).status());
+    }
+
+    @Test
+    void anOutcomeThatASpareHasGivenAloneIsNotCalledNewAtTheWriter() {
+        consortium.runFor(ofSeconds(1));
+        consortium.network().drop(sent -> sent.carries(ClientMessage.Relay.class));
+        consortium.runFor(ofSeconds(11));
+        Operation late = transfer();
+        var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
+        assertEquals(
+                Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
+        slow.end();
+        consortium.runFor(ofSeconds(2));
+        assertTrue(send(spare, late).isApplied());
+
+        assertTrue(send(writer, late).replayed());
     }
 
     private void loseQuorum() {

@@ -83,7 +83,7 @@ class VoidedAnswersTest {
             consortium.runFor(ofSeconds(1));
             consortium.hosts().forEach(Host::kill);
             assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
-            Plots.assertServes(consortium);
+            consortium.awaitService();
         }
 
         <T> T await(CompletableFuture<T> call) {
