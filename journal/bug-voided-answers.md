@@ -21,3 +21,4 @@ Letters name the restart that their sender knows, so a gateway that has not hear
 **Not chosen.** Clearing every index at every restart is simpler, but a ceremony may follow the loss of old blocks, and then no index can be rebuilt.
 
 **Left.** A running gateway that has followed a *handover* of the abandoned branch asks only for later ones, and hears of the restart when it is next started.
+Until then it repeats voided outcomes. Its chain of epochs, and its witness's, would have to be cut back. `VoidedAnswersTest` has a known failure for it.

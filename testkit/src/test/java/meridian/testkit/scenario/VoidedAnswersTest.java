@@ -10,9 +10,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -63,6 +65,25 @@ class VoidedAnswersTest {
         assertTrue(again.isApplied(), again::toString);
         assertFalse(again.replayed());
         assertTrue(again.height() < voided.answer().height());
+    }
+
+    @Test
+    @KnownBug("a voided transfer is still applied")
+    void aRunningGatewayThatFollowedAHandoverOfTheAbandonedBranchForgetsItToo() {
+        Payment voided = abandoned.payLate();
+        Consortium old = abandoned.consortium;
+        var resting = new Change.RestNode(old.voters().getFirst().name(), true);
+        Plots.enact(old, old.leader(), resting, old.roster().banks());
+        var core = abandoned.gateway.core();
+        old.await("the swap", () -> core.status().epoch() > 1);
+        restarted.holdCeremony();
+        var epochs = restarted.await(restarted.gateway.core().epochs(ofSeconds(1)));
+        old.nodes().forEach(Host::kill);
+
+        core.receive(new Peer.Node(old.nodes().getFirst().name()), new ClientMessage.Epochs(epochs.handoversFrom(1)));
+        old.runFor(ofSeconds(1));
+        Answer resent = abandoned.await(core.submit(voided.operation(), ofSeconds(5)));
+        assertFalse(resent.isApplied(), "a voided transfer is still applied");
     }
 
     private static final class Branch {
