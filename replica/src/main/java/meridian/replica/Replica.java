@@ -265,6 +265,12 @@ public final class Replica implements Part {
         }
 
         @Override
+        public void withLastCommit(Consumer<@Nullable Commit> taker) {
+            if (parts.contains(ordering)) ordering.withLastCommit(taker);
+            else taker.accept(null);
+        }
+
+        @Override
         public void standAside(boolean aside) {
             ordering.standAside(aside);
         }

@@ -33,7 +33,9 @@ public sealed interface FollowMessage extends Message {
             .with(7, Manifest.class, Manifest::read)
             .with(8, WantChunk.class, in -> new WantChunk(in.u64(), in.u32()))
             .with(9, Chunk.class, in -> new Chunk(in.u64(), in.u32(), readBytes(in)))
-            .with(10, NoSnapshot.class, in -> new NoSnapshot(in.u64()));
+            .with(10, NoSnapshot.class, in -> new NoSnapshot(in.u64()))
+            .with(11, WantTrace.class, in -> new WantTrace(in.u64(), in.u64()))
+            .with(12, Trace.class, in -> new Trace(in.u64(), in.u64(), in.optional(Anchor.Earlier::read)));
 
     @Override
     default Lane lane() {
@@ -262,6 +264,24 @@ public sealed interface FollowMessage extends Message {
         @Override
         public void write(Writer out) {
             out.u64(height);
+        }
+    }
+
+    /// Asks which commit of `height` the commit of `laterHeight` has in its history.
+    record WantTrace(long height, long laterHeight) implements FollowMessage {
+        @Override
+        public void write(Writer out) {
+            out.u64(height).u64(laterHeight);
+        }
+    }
+
+    /// Answers a [WantTrace].
+    ///
+    /// @param earlier missing if the sender lacks the blocks to show it
+    record Trace(long height, long laterHeight, Anchor.@Nullable Earlier earlier) implements FollowMessage {
+        @Override
+        public void write(Writer out) {
+            out.u64(height).u64(laterHeight).optional(earlier);
         }
     }
 

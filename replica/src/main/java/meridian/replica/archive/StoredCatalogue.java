@@ -51,6 +51,7 @@ final class StoredCatalogue {
 
     private final Segments segments;
     private final Inventory inventory;
+    private final Disowning disowning;
     private final Catalogue catalogue;
     private final ObjectStore store;
     private final String folder;
@@ -67,12 +68,14 @@ final class StoredCatalogue {
     StoredCatalogue(
             Segments segments,
             Inventory inventory,
+            Disowning disowning,
             ObjectStore store,
             String node,
             SigningDomain domain,
             Signer identity) {
         this.segments = segments;
         this.inventory = inventory;
+        this.disowning = disowning;
         this.catalogue = segments.catalogue();
         this.store = store;
         this.folder = segments.ledgerFolder() + "/pages/" + node;
@@ -85,6 +88,7 @@ final class StoredCatalogue {
         long damage = catalogue.damagedPages();
         if (mergedAtDamage == damage) return;
         known.clear();
+        boolean disowns = disowning.isDue();
         for (String name : store.list(folder)) {
             if (!name.startsWith(folder + "/")) continue;
             String digits = name.substring(folder.length() + 1);
@@ -92,8 +96,10 @@ final class StoredCatalogue {
             long first = HexFormat.fromHexDigitsToLong(digits);
             var whole =
                     new HeightRange(Math.max(1, first), Catalogue.pageOf(first).last());
-            if (!catalogue.summaryOf(first).covers(whole)) merge(first);
+            if (disowns) put(new Page(first, List.of()));
+            else if (!catalogue.summaryOf(first).covers(whole)) merge(first);
         }
+        if (disowns) disowning.done();
         mergedAtDamage = damage;
     }
 
@@ -161,13 +167,17 @@ final class StoredCatalogue {
                 .toList();
         // The copy must not be replaced by a page that has just lost its entries.
         if (mergedAtDamage != catalogue.damagedPages()) return;
-        var page = new Page(first, stored);
+        put(new Page(first, stored));
+        written.add(first);
+    }
+
+    private void put(Page page) throws ObjectStoreException {
+        long first = page.first();
         byte[] bytes = new Writer().put(page).put(domain.sign(identity, page)).toBytes();
         store.put(nameOf(first), bytes.length, () -> new ByteArrayInputStream(bytes));
         if (!Arrays.equals(bytes, store.get(nameOf(first), 0, bytes.length + 1))) {
             throw new ObjectStoreException(nameOf(first) + " did not come back as it was written");
         }
-        written.add(first);
         known.put(first, FrameTable.hashOf(bytes));
     }
 

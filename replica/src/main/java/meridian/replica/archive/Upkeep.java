@@ -151,7 +151,13 @@ public final class Upkeep {
                     objects == null
                             ? null
                             : new StoredCatalogue(
-                                    segments, inventory, objects, owner.name, owner.domain, owner.identity),
+                                    segments,
+                                    inventory,
+                                    new Disowning(platform.disk()),
+                                    objects,
+                                    owner.name,
+                                    owner.domain,
+                                    owner.identity),
                     settings.retention() == StorageSettings.Retention.ARCHIVE ? inventory : null,
                     new DamageScan(
                             segments, platform.disk().folder("sealed-index"), scanBytesPerSecond, clock.nanoTime()),

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.flow.Mailbox;
@@ -24,6 +25,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps a node's pipeline supplied from its peers, and supplies theirs. Start it after the [Follower]. Any thread may
 /// call the public methods.
@@ -59,6 +61,9 @@ public final class Catchup implements Part {
         /// The last executed height that it has decided itself.
         long decidedHeight();
 
+        /// Gives `taker` the last COMMIT that its key has signed, or null, on any loop.
+        void withLastCommit(Consumer<@Nullable Commit> taker);
+
         /// While this holds it hears no live traffic, so it must neither lead nor judge the leader.
         void standAside(boolean aside);
     }
@@ -72,6 +77,8 @@ public final class Catchup implements Part {
     private final Keeper keeper;
     private final Backfill backfill;
     private final StateTransfer transfer;
+    private final Lineage lineage;
+    private final TraceServer traceServer;
     private final BlockServer blockServer;
     private final SnapshotServer snapshotServer;
     private final Mailbox<Peer.Node> toCatchup;
@@ -100,7 +107,9 @@ public final class Catchup implements Part {
                 loop,
                 keeper::lowestWanted,
                 () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
-        transfer = new StateTransfer(context, fetcher);
+        lineage = new Lineage(context);
+        traceServer = new TraceServer(context);
+        transfer = new StateTransfer(context, fetcher, lineage, voting);
         blockServer = new BlockServer(context);
         snapshotServer = new SnapshotServer(context);
         follower.loadOnDemand();
@@ -132,6 +141,8 @@ public final class Catchup implements Part {
                 toSnapshots.post(from, bytes, () -> snapshotServer.onRequest(from, want));
             case FollowMessage.Manifest head -> toSnapshots.post(from, bytes, () -> transfer.onManifest(from, head));
             case FollowMessage.Chunk chunk -> toSnapshots.post(from, bytes, () -> transfer.onChunk(from, chunk));
+            case FollowMessage.WantTrace want -> toStorage.post(from, bytes, () -> traceServer.onRequest(from, want));
+            case FollowMessage.Trace trace -> toSnapshots.post(from, bytes, () -> lineage.onTrace(from, trace));
             case FollowMessage.NoSnapshot no -> toSnapshots.post(from, bytes, () -> transfer.onDeclined(from, no));
         }
     }

@@ -53,7 +53,11 @@ final class StateTransfer {
     private final SnapshotMarket market;
     private final Timeouts timeouts;
     private final TransferPrice price = new TransferPrice();
+    private final Lineage lineage;
+    private final Catchup.Voting voting;
     private boolean lookedForDraft;
+    /// A complete download that waits for the [Lineage].
+    private @Nullable Download complete;
     private @Nullable Asked asked;
     private @Nullable Download download;
     private long begunNanos;
@@ -63,8 +67,10 @@ final class StateTransfer {
     private int failedManifests;
     private volatile CatchupStatus.@Nullable Transfer progress;
 
-    StateTransfer(Context context, BlockFetcher fetcher) {
+    StateTransfer(Context context, BlockFetcher fetcher, Lineage lineage, Catchup.Voting voting) {
         this.context = context;
+        this.lineage = lineage;
+        this.voting = voting;
         this.fetcher = fetcher;
         this.store = context.follower().snapshots();
         this.loop = store.loop();
@@ -128,6 +134,7 @@ final class StateTransfer {
     void tick() {
         Phase phase = context.status().phase();
         if (phase == Phase.DIVERGED || !context.follower().blocks().isOpen()) return;
+        lineage.tick();
         if (!lookedForDraft) resume();
         if (phase == Phase.FOLLOWING) measureReplay(context.status());
         if (phase != Phase.LOADING) loadIfQuicker(null);
@@ -149,7 +156,7 @@ final class StateTransfer {
             shunned.forLapse(silent);
             current.withdrawFrom(silent);
         }
-        if (checkedNanos - overdueNanos < 0) reconsider(current);
+        if (checkedNanos - overdueNanos < 0 && complete == null) reconsider(current);
         request(current);
     }
 
@@ -261,7 +268,7 @@ final class StateTransfer {
 
     private void request(Download current) {
         if (current.missingCount() == 0) {
-            finish(current);
+            checkLineage(current);
             return;
         }
         List<Peer.Node> peers = drawnOn(current);
@@ -284,7 +291,17 @@ final class StateTransfer {
                 .toList();
     }
 
+    private void checkLineage(Download done) {
+        if (done.equals(complete)) return;
+        complete = done;
+        voting.withLastCommit(signed -> loop.post(() -> {
+            if (done.equals(download)) lineage.beforeJump(done.file().manifest().anchor(), signed, () -> finish(done));
+        }));
+    }
+
     private void finish(Download done) {
+        if (!done.equals(download)) return;
+        complete = null;
         LOG.log(INFO, "fetched the state at height {0,number,#}", done.height());
         timeouts.reset();
         price.fetched(done.height(), Work.of(done.manifest()), loop.nanoTime() - begunNanos, loop.nanoTime());
@@ -313,6 +330,7 @@ final class StateTransfer {
     private void abandon() {
         if (download != null) store.abandon(Draft.FETCHED, download.file());
         download = null;
+        complete = null;
         progress = null;
     }
 }

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.List;
 import meridian.protocol.proof.EpochChain;
+import meridian.replica.archive.Disowning;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
@@ -19,7 +20,7 @@ public final class Departure {
 
     /// What is set aside.
     public static final List<String> FOLDERS =
-            List.of("snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals");
+            List.of("snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals", "lineage");
 
     private static final String DONE = "left-for-epoch-";
     private static final System.Logger LOG = System.getLogger(Departure.class.getName());
@@ -54,6 +55,7 @@ public final class Departure {
             LOG.log(WARNING, "a restart ceremony has voided blocks of this node, so it sets its ledger aside");
             // Once overruled handovers are gone, nothing else would show that their blocks are void.
             mark(PENDING + epoch);
+            mark(Disowning.FILE);
             store.learn(epochs);
             mark(DONE + epoch);
             platform.stop(CAUSE);

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -237,6 +238,14 @@ public final class Ordering implements Part {
         loop.post(() -> {
             isAside = aside;
             if (service != null) service.standAside(aside);
+        });
+    }
+
+    /// Gives `taker` the last COMMIT in the signing record, or null, on the ordering loop.
+    public void withLastCommit(Consumer<@Nullable Commit> taker) {
+        loop.post(() -> {
+            SigningGuard guard = fence.guard();
+            taker.accept(guard == null ? null : guard.lastCommit());
         });
     }
 

@@ -29,9 +29,14 @@ public final class Anchors {
     public static Optional<Anchor> under(BlockReader log, long height, Certificate<Commit> certificate) {
         if (certificate.statement().height() < height) return Optional.empty();
         if (certificate.statement().height() == height) return Optional.of(Anchor.of(certificate));
+        return trace(log, height, certificate.statement().height()).map(earlier -> new Anchor(certificate, earlier));
+    }
+
+    /// The commit of `height`, as the history of a higher one holds it.
+    public static Optional<Anchor.Earlier> trace(BlockReader log, long height, long laterHeight) {
         try {
-            var proof = HistoryProof.build(height, certificate.statement().height(), at -> resultsAt(log, at));
-            return Optional.of(Anchor.through(resultsAt(log, height).commit(), proof, certificate));
+            var proof = HistoryProof.build(height, laterHeight, at -> resultsAt(log, at));
+            return Optional.of(new Anchor.Earlier(resultsAt(log, height).commit(), proof));
         } catch (NoSuchElementException _) {
             return Optional.empty();
         }

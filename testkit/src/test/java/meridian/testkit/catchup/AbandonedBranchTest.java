@@ -11,6 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Offer;
@@ -18,9 +21,11 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.storage.EpochLog;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.disk.SimBucket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +67,40 @@ class AbandonedBranchTest {
         branches.assertFollows(absent);
         absent.restart();
         branches.assertFollows(absent);
+    }
+
+    @Test
+    void anArchiveDoesNotTakeTheAbandonedBranchBackFromItsObjectStore() {
+        var bucket = new SimBucket(other.newDice());
+        SimNode twin = other.node(branches.standby(0).name());
+        twin.useBucket(bucket);
+        twin.restart();
+        branches.part();
+        other.await(
+                "a list in the store",
+                () -> bucket.objects().keySet().stream().anyMatch(name -> name.contains("/pages/")));
+        advance(kept, 80);
+        branches.holdCeremony();
+        SimNode archive = branches.carryOver(0);
+        var carried = new SimBucket(kept.newDice());
+        carried.objects().putAll(bucket.objects());
+        archive.useBucket(carried);
+        archive.start();
+        branches.assertFollows(archive);
+        kept.runFor(ofSeconds(3));
+        Stories.awaitWholeChain(kept, archive);
+
+        var read = new CompletableFuture<Hash>();
+        archive.replica()
+                .follower()
+                .withChain(
+                        30,
+                        chain -> read.complete(
+                                chain.block(30).orElseThrow().commit().block()));
+        kept.await("its block", read::isDone);
+        assertEquals(kept.chain().commitAt(30).block(), read.join());
+        archive.restart();
+        branches.assertFollows(archive);
     }
 
     @ParameterizedTest
@@ -151,6 +190,20 @@ class AbandonedBranchTest {
         assertTrue(swapped.overrule(restart, other.roster()).wasRestartedSince(1));
         var strangers = Simulation.withSeed(2).found().roster();
         assertThrows(MalformedException.class, () -> swapped.overrule(restart, strangers));
+    }
+
+    @Test
+    @KnownBug("the gateway keeps the overruled committee")
+    void aRunningGatewayFollowsARestartThatOverrulesASwapWhichItHasSeen() {
+        swapOnTheOtherBranch();
+        branches.holdCeremony();
+        var core = other.bank(0).gateway().core();
+        List<Handover> restart = epochsOf(kept.members().getFirst()).handoversFrom(1);
+        core.receive(other.members().getFirst().peer(), new ClientMessage.Epochs(restart));
+        other.runFor(ofSeconds(1));
+        var known = core.epochs(ofSeconds(1));
+        other.await("its handovers", known::isDone);
+        assertTrue(known.join().wasRestartedSince(1), "the gateway keeps the overruled committee");
     }
 
     private List<Handover> swapOnTheOtherBranch() {

@@ -231,6 +231,7 @@ class StateTransferTest {
         SimNode misled = emptied(consortium, "standby-3");
         misled.distrust();
         misled.restore(branch.node("standby-3").disk().copy());
+        consortium.network().alter(LineageTest::withoutTraces);
         Interference noBlocks = withholdBlocks(consortium, misled);
         misled.start();
         consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
@@ -258,6 +259,7 @@ class StateTransferTest {
         misled.distrust();
         misled.restore(recordAlone);
         consortium.network().drop(sent -> sent.isTo(misled) && sent.carries(RestartAnswer.class));
+        consortium.network().alter(LineageTest::withoutTraces);
         Interference noBlocks = withholdBlocks(consortium, misled);
         misled.start();
         consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);

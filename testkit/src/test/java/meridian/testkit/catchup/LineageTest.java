@@ -1,0 +1,108 @@
+package meridian.testkit.catchup;
+
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.catchup.Stories.advance;
+import static meridian.testkit.catchup.Stories.busy;
+import static meridian.testkit.catchup.Stories.plan;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import meridian.protocol.message.ConsensusMessage.RestartAnswer;
+import meridian.protocol.message.EvidenceMessage;
+import meridian.protocol.message.FollowMessage.Blocks;
+import meridian.protocol.message.FollowMessage.Offer;
+import meridian.protocol.message.FollowMessage.Trace;
+import meridian.protocol.message.Message;
+import meridian.replica.audit.Alarm;
+import meridian.replica.port.Disk;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.disk.Volume;
+import meridian.testkit.simulation.network.Envelope;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A node with a disk of another branch is offered a state. The skipped blocks never come, as for a node that prunes.
+class LineageTest {
+    private final Consortium consortium = busy(plan(22).standbys(3));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeDoesNotTakeAStateOfAnotherBranch(boolean hasOnlyItsCommit) {
+        SimNode misled = misled(hasOnlyItsCommit);
+        misled.start();
+        consortium.await("the alarm", () -> alarmOf(misled) != null);
+        assertNotNull(misled.replica().follower().status().divergence());
+        assertTrue(misled.height() < 200);
+    }
+
+    @Test
+    void aCheckThatNobodyCouldAnswerOutlivesARestart() {
+        SimNode misled = misled(false);
+        var unanswered = consortium.network().alter(LineageTest::withoutTraces);
+        misled.start();
+        consortium.await("the state", () -> misled.height() > 200);
+        misled.cutPower();
+        misled.start();
+        consortium.runFor(ofSeconds(1));
+        assertNull(alarmOf(misled));
+        unanswered.end();
+        consortium.await("the alarm", () -> alarmOf(misled) != null);
+    }
+
+    @Test
+    @KnownBug("it took the state of another branch")
+    void norDoesItWhileNoPeerCanTraceItsBlocks() {
+        SimNode misled = misled(false);
+        consortium.network().alter(LineageTest::withoutTraces);
+        misled.start();
+        assertTrue(
+                !consortium.runUntil(ofSeconds(5), () -> misled.height() > 200), "it took the state of another branch");
+    }
+
+    /// As if every peer had dropped the old blocks.
+    static List<Message> withoutTraces(Envelope sent) {
+        return List.of(
+                sent.message() instanceof Trace trace
+                        ? new Trace(trace.height(), trace.laterHeight(), null)
+                        : sent.message());
+    }
+
+    private SimNode misled(boolean hasOnlyItsCommit) {
+        String name = hasOnlyItsCommit ? "core-3" : "standby-3";
+        Consortium branch = plan(22).standbys(3).start();
+        branch.startTraffic(40);
+        advance(branch, 30);
+        branch.awaitCaughtUp(branch.node(name));
+        branch.runFor(ofSeconds(1).dividedBy(2));
+        Volume disk = branch.node(name).disk().copy();
+        for (String lost : hasOnlyItsCommit ? List.of("blocks", "block-index", "snapshots") : List.<String>of()) {
+            Disk folder = disk.disk().folder(lost);
+            folder.list().forEach(folder::delete);
+            folder.sync();
+        }
+        SimNode misled = consortium.node(name);
+        misled.wipe();
+        advance(consortium, 300);
+        consortium.nodes().forEach(node -> consortium.checker().distrust(node.name()));
+        // The others must not see the fork and halt.
+        consortium
+                .network()
+                .drop(sent ->
+                        sent.carries(EvidenceMessage.class) || (sent.isFrom(misled) && sent.carries(Offer.class)));
+        misled.restore(disk);
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(misled) && (sent.carries(Blocks.class) || sent.carries(RestartAnswer.class)));
+        return misled;
+    }
+
+    private static @Nullable Alarm alarmOf(SimNode node) {
+        return node.replica().accountability().report().alarm();
+    }
+}
