@@ -24,9 +24,11 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
+import meridian.replica.archive.Disowning;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
 
 /// A bank's first step in a restart: it stops believing the old committee, for good, and hands in what it holds.
 ///
@@ -124,7 +126,11 @@ final class Withdrawal {
         Cluster cluster = bank.cluster();
         new Processes(cluster).stop(bank.nodes());
         String suffix = ".abandoned-" + Instant.now().getEpochSecond();
-        for (Entry node : bank.nodes()) setAside(cluster.dataOf(node), suffix);
+        for (Entry node : bank.nodes()) {
+            setAside(cluster.dataOf(node), suffix);
+            SecretFiles.createFolder(cluster.dataOf(node));
+            DurableFiles.replace(cluster.dataOf(node).resolve(Disowning.FILE), new byte[0]);
+        }
         for (Entry gateway : bank.gateways()) setAside(dataOf(gateway, bank), suffix);
         forget(bank);
     }
