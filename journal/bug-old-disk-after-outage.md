@@ -10,6 +10,8 @@
 
 That much was the suggested cure, and it was not enough. A certificate holds the 2f+1 quickest signatures, so no disk showed those of a slow member, and that variant still ended in an offence. So each member now stores the last vote that it has seen from each of the others in its signing record, four times a second. They ride on the next vote's sync, and get one of their own only when no vote has come for 250 ms. That adds about a kilobyte to four syncs a second. A first version stored five statements of each. With the simulator's 16 KiB segments that caused enough extra syncs to add 3.5 ms to a swap, and `HandoverTest` failed.
 
+A model-run test of this fix showed that a disk whose key had since been replaced still took its old seat, until catching up fenced it: its peers show only the new key's statements. So an epoch is no longer cleared once f+1 answers name a later one.
+
 What is left is a rollback of under half a second that coincides with a crash of all the others, for a member that no certificate names.
 
-**Test.** `OldDiskTest`. All five cases failed before, and the two with a slow member fail without the stored statements.
+**Test.** `OldDiskTest`. All six cases failed before, and the two with a slow member fail without the stored statements.

@@ -10,4 +10,6 @@
 
 Having a member refuse to vote for a block that replaces its key was considered and dropped. Such a block can be inherited, and a local condition on an inherited block stops the ledger for good. A request that a quorum orders while it is fresh still takes effect, and the empty folder then holds the key in force.
 
-**Test.** `StaleKeyRequestTest`. All four cases failed before.
+**Still open.** A model-run test of this fix showed the same for a request that was only proposed when the quorum went. The next view must keep that block, and the request is judged by the block's time. The window is one block. A cure takes two steps, in which the fresh key confirms in a later block.
+
+**Test.** `StaleKeyRequestTest`. Its first four cases failed before, and the last is expected to fail.

@@ -107,6 +107,10 @@ final class ScriptedGateways implements AutoCloseable {
                 true,
                 UTF_8));
         try {
+            // Other tests of this JVM print outside any command, and the end of one forgets their lines.
+            var _ = Main.run("no-such-command");
+            out.reset();
+            err.reset();
             int exitCode = Main.run(Stream.concat(Stream.of(words.split(" ", -1)), Stream.of("--dir", dir.toString()))
                     .toArray(String[]::new));
             return new Ending(exitCode, out.toString(UTF_8), err.toString(UTF_8));

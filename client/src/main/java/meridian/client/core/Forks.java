@@ -1,5 +1,7 @@
 package meridian.client.core;
 
+import meridian.protocol.crypto.PublicKey;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,13 +49,13 @@ final class Forks implements Host {
         }
     }
 
-    /// An epoch in which a proved cheat no longer held its seat. A gateway stores no handovers, and would otherwise
+    /// A proved cheat, and an epoch in which it no longer held its seat. A gateway stores no handovers, and would otherwise
     /// judge
     /// its proofs by the founding committee at each start.
-    private record Reached(long epoch) implements Kept {
+    private record Replaced(PublicKey cheat, long epoch) implements Kept {
         @Override
         public void write(Writer out) {
-            out.u64(epoch);
+            out.put(cheat).u64(epoch);
         }
     }
 
@@ -61,7 +63,7 @@ final class Forks implements Host {
             .with(1, Proof.class, in -> new Proof(Charge.read(in)))
             .with(2, Forked.class, in -> new Forked(LedgerFork.read(in)))
             .with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)))
-            .with(7, Reached.class, in -> new Reached(in.u64()));
+            .with(7, Replaced.class, in -> new Replaced(PublicKey.read(in), in.u64()));
 
     private final GatewayStore store;
     private final Consumer<@Nullable String> halt;
@@ -71,7 +73,6 @@ final class Forks implements Host {
     private final List<Charge> seated = new ArrayList<>();
 
     private Committee committee;
-    private long reachedEpoch;
 
     /// `halt` hears the reason to halt, or null when there is none. With stored grounds, it hears before this
     /// returns.
@@ -80,16 +81,17 @@ final class Forks implements Host {
         this.halt = halt;
         var charges = new ArrayList<Charge>();
         var forks = new ArrayList<LedgerFork>();
+        var replaced = new HashMap<PublicKey, Long>();
         for (byte[] stored : store.evidence()) {
             switch (Reader.decode(stored, KEPT::read)) {
                 case Proof(Charge charge) -> charges.add(charge);
                 case Forked(LedgerFork fork) -> forks.add(fork);
-                case Reached(long epoch) -> reachedEpoch = Math.max(reachedEpoch, epoch);
+                case Replaced(PublicKey cheat, long epoch) -> replaced.merge(cheat, epoch, Math::max);
                 case Voided _ -> {}
             }
         }
         committee = epochs.current();
-        seated.addAll(charges);
+        charges.stream().filter(charge -> !replaced.containsKey(charge.culprit().votingKey())).forEach(seated::add);
         long session = environment.random().nextLong();
         witness = new Witness(
                 environment.loop(),
@@ -97,7 +99,7 @@ final class Forks implements Host {
                 WitnessSettings.gateway(),
                 session,
                 epochs,
-                new CaseFile(charges, forks, reachedEpoch),
+                new CaseFile(charges, forks, replaced),
                 this);
     }
 
@@ -124,13 +126,13 @@ final class Forks implements Host {
     }
 
     private void noteReplacedCheats() {
-        boolean anyLeft = seated.removeIf(charge -> charge.proof().epoch() < committee.epoch()
-                && committee.members().stream()
-                        .noneMatch(member ->
-                                member.votingKey().equals(charge.culprit().votingKey())));
-        if (!anyLeft || committee.epoch() <= reachedEpoch) return;
-        reachedEpoch = committee.epoch();
-        keep(new Reached(reachedEpoch));
+        for (Charge charge : List.copyOf(seated)) {
+            PublicKey cheat = charge.culprit().votingKey();
+            if (charge.proof().epoch() >= committee.epoch()
+                    || committee.members().stream().anyMatch(member -> member.votingKey().equals(cheat))) continue;
+            seated.remove(charge);
+            keep(new Replaced(cheat, committee.epoch()));
+        }
     }
 
     /// Halts before it returns.

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.evidence.Misbehaviour;
@@ -31,7 +32,7 @@ final class Charges {
     private final NavigableMap<Long, Map<Integer, Charge>> byEpoch = new TreeMap<>();
     private final List<LedgerFork> forks = new ArrayList<>();
     private EpochChain epochs;
-    private long reachedEpoch;
+    private Map<PublicKey, Long> replaced = Map.of();
     private @Nullable String haltReason;
 
     Charges(EpochChain epochs, Host host, Senders senders, Consumer<Misbehaviour> spread) {
@@ -52,7 +53,7 @@ final class Charges {
     }
 
     void restore(CaseFile stored) {
-        reachedEpoch = stored.reachedEpoch();
+        replaced = stored.replaced();
         stored.charges().forEach(this::keep);
         forks.addAll(stored.forks());
         reviewHalt();
@@ -154,9 +155,10 @@ final class Charges {
     /// A cheat that has been replaced no longer counts.
     private @Nullable String tooManyInOffice() {
         Committee committee = epochs.current();
-        if (committee.epoch() < reachedEpoch) return null;
-        List<Member> cheats =
-                committee.members().stream().filter(this::isCharged).toList();
+        List<Member> cheats = committee.members().stream()
+                .filter(member ->
+                        isCharged(member) && replaced.getOrDefault(member.votingKey(), 0L) <= committee.epoch())
+                .toList();
         if (cheats.size() <= committee.faults()) return null;
         String names = cheats.stream()
                 .map(cheat -> cheat.name() + " of " + cheat.bankName())

@@ -60,9 +60,14 @@ public final class RestartCheck {
         return answers.values().stream().mapToLong(RestartAnswer::height).max().orElse(0);
     }
 
-    /// Whether the check speaks for this epoch too, because nobody who answered had reached it.
+    /// Whether the check speaks for this epoch: for a later one if nobody who answered had reached it, and for its
+    /// own unless f+1 have seen it end. They show only this node's newest statements, which may be another key's.
     public boolean covers(long epoch) {
-        return epoch == committee.epoch() || answeredEpoch < epoch;
+        if (epoch != committee.epoch()) return answeredEpoch < epoch;
+        return answers.values().stream()
+                        .filter(answer -> answer.epoch() > epoch)
+                        .count()
+                <= committee.faults();
     }
 
     /// Whether f+1 members have seen a newer COMMIT from this node's name than in an earlier round. An honest one

@@ -1,5 +1,7 @@
 package meridian.testkit.evidence;
 
+import meridian.protocol.roster.Role;
+import java.util.function.Consumer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -57,6 +59,33 @@ class SerialCheatsTest {
             consortium.runFor(ofMillis(10));
         }
         assertServesFor15Seconds(witness);
+    }
+
+    @Test
+    void aGatewayStaysHaltedAfterARestartThoughAnEarlierCheatWasReplaced() {
+        List<SimNode> cheats = consortium.voters().subList(2, 6);
+        SimNode witness = consortium.voters().getFirst();
+        var firstVotes = new HashMap<String, Signed<Vote>>();
+        consortium.network().tap((machine, message) -> {
+            if (message instanceof Voted(var vote)) firstVotes.putIfAbsent(machine, vote);
+        });
+        consortium.runFor(ofSeconds(1));
+        Consumer<SimNode> cheating =
+                cheat -> cheat.corrupt(votingTwiceInEpochOne(requireNonNull(firstVotes.get(cheat.name())), witness));
+        cheating.accept(cheats.getFirst());
+        consortium.awaitNextCommittee();
+        consortium.runFor(ofSeconds(3));
+        consortium.nodes(Role.STANDBY).forEach(SimNode::kill);
+        var gateway = consortium.bank(0).gateway();
+        gateway.expectToStop();
+        cheats.subList(1, 4).forEach(cheating);
+        consortium.await("the halt", () -> gateway.core().status().state() == HALTED);
+
+        consortium.nodes().forEach(SimNode::kill);
+        gateway.restart();
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(HALTED, gateway.core().status().state());
     }
 
     private void assertServesFor15Seconds(SimNode witness) {

@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -41,6 +42,24 @@ class OldDiskTest {
         assertEquals(1, old.fences());
         consortium.await("it votes", old::isVoting);
         consortium.awaitService();
+    }
+
+    @Test
+    void anOldDiskTakesNoSeatInAnEpochThatHasEnded() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        SimNode old = consortium.members().getLast();
+        var image = old.disk().copy();
+        consortium.runFor(ofSeconds(1));
+        old.wipe();
+        old.start();
+        consortium.await("its new key", old::isVoting);
+        consortium.runFor(ofSeconds(1));
+        old.restore(image);
+        consortium.network().drop(sent -> sent.isTo(old) && !sent.carries(RestartAnswer.class));
+
+        old.start();
+
+        assertFalse(consortium.runUntil(ofSeconds(2), old::isVoting), "it took its old seat");
     }
 
     @Test

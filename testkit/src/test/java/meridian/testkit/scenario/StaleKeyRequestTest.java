@@ -1,5 +1,7 @@
 package meridian.testkit.scenario;
 
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.testkit.KnownBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -50,6 +52,35 @@ class StaleKeyRequestTest {
 
         consortium.runFor(ofSeconds(3));
         assertEquals(epoch, consortium.committee().epoch());
+        assertTrue(member.holdsKeyInForce(), "it lost its key");
+    }
+
+    /// The next view must keep that block, and in it the request is fresh for ever.
+    @Test
+    @KnownBug("it lost its key")
+    void norDoesItLoseItsKeyToARequestThatWasProposedJustAsTheQuorumWent() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        SimNode member = consortium.members().get(1);
+        SimNode last = consortium.members().getLast();
+        var proposed = new ArrayList<Proposal>();
+        consortium.network().drop(sent -> sent.isFrom(last) && !proposed.isEmpty());
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Proposal it && !it.header().acts().isEmpty()) proposed.add(it);
+        });
+        member.kill();
+        var volume = member.disk().copy();
+        member.wipe();
+        member.start();
+        consortium.await("the request in a block", () -> !proposed.isEmpty());
+        consortium.runFor(ofMillis(5));
+        last.kill();
+        consortium.runFor(ofSeconds(1));
+        member.restore(volume);
+        consortium.runFor(ofSeconds(15));
+
+        member.start();
+
+        consortium.runFor(ofSeconds(3));
         assertTrue(member.holdsKeyInForce(), "it lost its key");
     }
 
