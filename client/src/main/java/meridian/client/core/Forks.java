@@ -1,11 +1,11 @@
 package meridian.client.core;
 
-import meridian.protocol.crypto.PublicKey;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.proof.Anchor;
@@ -49,7 +49,8 @@ final class Forks implements Host {
         }
     }
 
-    /// A proved cheat, and an epoch in which it no longer held its seat. A gateway stores no handovers, and would otherwise
+    /// A proved cheat, and an epoch in which it no longer held its seat. A gateway stores no handovers, and would
+    /// otherwise
     /// judge
     /// its proofs by the founding committee at each start.
     private record Replaced(PublicKey cheat, long epoch) implements Kept {
@@ -91,7 +92,9 @@ final class Forks implements Host {
             }
         }
         committee = epochs.current();
-        charges.stream().filter(charge -> !replaced.containsKey(charge.culprit().votingKey())).forEach(seated::add);
+        charges.stream()
+                .filter(charge -> !replaced.containsKey(charge.culprit().votingKey()))
+                .forEach(seated::add);
         long session = environment.random().nextLong();
         witness = new Witness(
                 environment.loop(),
@@ -129,7 +132,8 @@ final class Forks implements Host {
         for (Charge charge : List.copyOf(seated)) {
             PublicKey cheat = charge.culprit().votingKey();
             if (charge.proof().epoch() >= committee.epoch()
-                    || committee.members().stream().anyMatch(member -> member.votingKey().equals(cheat))) continue;
+                    || committee.members().stream()
+                            .anyMatch(member -> member.votingKey().equals(cheat))) continue;
             seated.remove(charge);
             keep(new Replaced(cheat, committee.epoch()));
         }

@@ -1,8 +1,8 @@
 package meridian.gateway.iso;
 
-import com.ctc.wstx.util.SymbolTable;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
+import com.ctc.wstx.util.SymbolTable;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Map;

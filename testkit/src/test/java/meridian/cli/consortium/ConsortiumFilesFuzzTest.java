@@ -1,5 +1,4 @@
 package meridian.cli.consortium;
-import meridian.protocol.genesis.SignedDescription;
 
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -18,6 +17,7 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.Trail;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.json.Json;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
@@ -54,9 +54,13 @@ class ConsortiumFilesFuzzTest {
     @Test
     void proposals() {
         var founder = CONSORTIUM.genesis().founders().getFirst();
-var proposal = new Proposal(7, 1_800_000_000_000L, new Change.AdmitBank(founder));
-var good = new ProposalFile(DOMAIN.ledger(), proposal, SignedDescription.sign(founder, GOVERNOR, DOMAIN.scheme()).signature(), List.of(Approval.of(proposal, "B01", GOVERNOR, DOMAIN)));
-fuzz(Json.parse(good.toJson()), "proposal", input -> {
+        var proposal = new Proposal(7, 1_800_000_000_000L, new Change.AdmitBank(founder));
+        var good = new ProposalFile(
+                DOMAIN.ledger(),
+                proposal,
+                SignedDescription.sign(founder, GOVERNOR, DOMAIN.scheme()).signature(),
+                List.of(Approval.of(proposal, "B01", GOVERNOR, DOMAIN)));
+        fuzz(Json.parse(good.toJson()), "proposal", input -> {
             ProposalFile read = ProposalFile.read(saved(input), DOMAIN);
             assertEquals(
                     Json.parse(input).get("change").asString(),

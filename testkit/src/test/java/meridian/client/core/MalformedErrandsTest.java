@@ -51,7 +51,8 @@ class MalformedErrandsTest {
         var forging = consortium.network().alter(envelope -> {
             if (!envelope.isTo(toWriter ? writer : spare) || !(envelope.message() instanceof ClientMessage.Relay relay))
                 return List.of(envelope.message());
-            Letter real = requireNonNull(Letter.open(relay, consortium.domain(), writer.core().roster().bank(bank.index())));
+            Letter real = requireNonNull(Letter.open(
+                    relay, consortium.domain(), writer.core().roster().bank(bank.index())));
             var pieces = real.frame().pieces().stream()
                     .map(piece -> new Line.Piece(piece.number(), true, new Bytes(errand)))
                     .toList();
@@ -59,7 +60,8 @@ class MalformedErrandsTest {
             var frame = new Line.Frame(real.frame().sent(), real.frame().received(), pieces);
             var letter = new Letter(
                     real.kind(), real.opening(), real.spare(), real.line(), real.serial(), frame, real.restartHeight());
-            return List.of(letter.signed(consortium.domain(), consortium.keyring().signerOf(writer.paymentKey())));
+            return List.of(
+                    letter.signed(consortium.domain(), consortium.keyring().signerOf(writer.paymentKey())));
         });
         var lost = spare.submit(new Operation.Cancel(bank.newId()), null, ofSeconds(1));
         consortium.await("an answer", lost::isDone);

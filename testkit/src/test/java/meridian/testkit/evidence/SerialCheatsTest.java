@@ -1,7 +1,5 @@
 package meridian.testkit.evidence;
 
-import meridian.protocol.roster.Role;
-import java.util.function.Consumer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -13,8 +11,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.testkit.adversary.Adversary;

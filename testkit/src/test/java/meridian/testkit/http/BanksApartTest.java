@@ -6,13 +6,13 @@ import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.AfterAll;
@@ -73,8 +73,13 @@ class BanksApartTest {
             hangs.join();
 
             String body = transfer(randomUUID(), "B01-2", "B02-2", "1.00");
-            assertEquals(500, ledger.asBank("B01", "/v1/transfers?timeout_ms=100", body).status());
-            assertEquals(503, ledger.asBank("B01", "/v1/accounts/B01-2?timeout_ms=100", null).status());
+            assertEquals(
+                    500,
+                    ledger.asBank("B01", "/v1/transfers?timeout_ms=100", body).status());
+            assertEquals(
+                    503,
+                    ledger.asBank("B01", "/v1/accounts/B01-2?timeout_ms=100", null)
+                            .status());
         } finally {
             released.complete(true);
         }
@@ -92,11 +97,18 @@ class BanksApartTest {
         var started = CompletableFuture.runAsync(() -> ledger.start(GATEWAY), Thread.ofPlatform()::start);
         try (var pipe = Files.newOutputStream(file)) {
             try {
-                SmallLedger.await("B01 is served", () -> ledger.call(GATEWAY, null, "/health/B01", null).status() == 200);
+                SmallLedger.await(
+                        "B01 is served",
+                        () -> ledger.call(GATEWAY, null, "/health/B01", null).status() == 200);
                 String body = transfer(randomUUID(), "B01-3", "B02-3", "1.00");
-                assertEquals("applied", ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", body).field("status"));
-                assertEquals("starting", ledger.asBank("B03", "/v1/status", null).field("error"));
-                assertEquals("starting", ledger.call(GATEWAY, null, "/health", null).field("error"));
+                assertEquals(
+                        "applied",
+                        ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", body)
+                                .field("status"));
+                assertEquals(
+                        "starting", ledger.asBank("B03", "/v1/status", null).field("error"));
+                assertEquals(
+                        "starting", ledger.call(GATEWAY, null, "/health", null).field("error"));
             } finally {
                 Files.move(aside, file, StandardCopyOption.ATOMIC_MOVE);
                 pipe.write(content);

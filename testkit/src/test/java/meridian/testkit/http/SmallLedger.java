@@ -3,7 +3,6 @@ package meridian.testkit.http;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import meridian.client.core.Gateway;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import meridian.client.ClientSettings;
+import meridian.client.core.Gateway;
 import meridian.gateway.GatewayProcess;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;

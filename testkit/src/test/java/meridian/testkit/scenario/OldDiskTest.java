@@ -1,9 +1,9 @@
 package meridian.testkit.scenario;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
 import meridian.protocol.message.ConsensusMessage;

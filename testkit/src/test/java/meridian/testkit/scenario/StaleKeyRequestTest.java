@@ -1,7 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.protocol.message.ConsensusMessage.Proposal;
-import meridian.testkit.KnownBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;

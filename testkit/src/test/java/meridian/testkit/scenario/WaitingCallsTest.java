@@ -8,11 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.stream.Stream;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
@@ -59,7 +59,9 @@ class WaitingCallsTest {
         var _ = consortium.network().isolate(List.of(spare));
         var opened = spare.core().takeOver(ofMinutes(10));
         consortium.runFor(ofMillis(100));
-        var waiting = Stream.generate(() -> spare.core().known(bank.newId(), ofMinutes(10))).limit(4000).toList();
+        var waiting = Stream.generate(() -> spare.core().known(bank.newId(), ofMinutes(10)))
+                .limit(4000)
+                .toList();
         long before = liveBytes();
         consortium.runFor(ofSeconds(10));
 
