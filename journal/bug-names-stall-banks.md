@@ -8,7 +8,7 @@
 
 **Fix:** each JSON body has its own factory, and the XML parser keeps nothing. A body of 4 KiB or more goes to its bank's own threads, and its connection waits until it has begun, so pipelined requests keep their order. What a bank takes of a socket thread is measured, and its connections are read more slowly beyond half of it.
 
-**Test:** `CallersNamesTest`, `HeldByRequestsTest`, and the drill `greedy-clients`.
+**Test:** `CallersNamesTest`, `HeldByRequestsTest`. The drill `greedy-clients` has cases for both, but its bound on the p99 has not yet been checked with them on quiet cores.
 
 **Cost:** an array of about 40 transfers or more takes two more changes of thread, and a bank parses those on a quarter of the cores. Not measured.
 
