@@ -136,7 +136,7 @@ public final class Pacs008 {
 
     private static XMLInputFactory parsers() {
         var factory = new WstxInputFactory() {
-            /// The inherited version keeps the names of each document for the whole process, whatever their length.
+            // The inherited version keeps the names of each document for the whole process, whatever their length.
             @Override
             public synchronized void updateSymbolTable(SymbolTable met) {}
         };
