@@ -248,7 +248,7 @@ final class Spare {
 
     /// Why a call could be paid neither through the writer nor in its place, or empty.
     String problem() {
-        if (hearsWriter()) return "";
+        if (line != null && hearsWriter()) return "";
         if (isUncarried()) return Reasons.NO_QUORUM;
         return tenure.canTakeOver() ? "" : GatewayState.OPENING.label();
     }

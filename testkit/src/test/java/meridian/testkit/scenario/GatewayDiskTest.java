@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,10 @@ class GatewayDiskTest {
         writer.kill();
         consortium.runFor(ofSeconds(2));
         assertEquals("opening", spare.core().status().problem());
+
+        spare.restart();
+        assertFalse(
+                consortium.runUntil(ofSeconds(2), () -> spare.core().status().canPay()));
     }
 
     private Answer send(SimGateway gateway, Operation operation) {
