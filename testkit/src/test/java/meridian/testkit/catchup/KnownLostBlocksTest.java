@@ -1,0 +1,60 @@
+package meridian.testkit.catchup;
+
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.catchup.Stories.busy;
+import static meridian.testkit.catchup.Stories.held;
+import static meridian.testkit.catchup.Stories.plan;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+
+import java.util.List;
+import meridian.protocol.roster.Role;
+import meridian.replica.storage.StorageSettings.Retention;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Payment;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimNode;
+import org.junit.jupiter.api.Test;
+
+/// The README's known issue of old blocks that nobody holds any more.
+class KnownLostBlocksTest {
+    /// No design has a cure: see the journal.
+    @Test
+    @KnownBug("the old receipt is gone")
+    void anOldReceiptOutlastsTheLossOfEveryArchive() {
+        Consortium consortium = busy(plan(1).cores(4).standbys(3).watchers(0));
+        SimBank bank = consortium.bank(0);
+        Payment old = consortium.awaitCertificate(bank.account(0).pay(bank.account(1), 1));
+        List<SimNode> archives = consortium.nodes(Role.STANDBY);
+        List<SimNode> pruners = consortium.members();
+        archives.forEach(node -> retain(consortium, node, Retention.ARCHIVE));
+        pruners.forEach(node -> retain(consortium, node, Retention.PRUNE));
+        consortium
+                .within(ofSeconds(60))
+                .await(
+                        "pruning",
+                        () -> pruners.stream()
+                                .allMatch(node -> held(node).getFirst().first()
+                                        > old.answer().height()));
+
+        for (SimNode archive : archives) {
+            archive.wipe();
+            archive.start();
+        }
+
+        // A running gateway remembers its recent receipts.
+        bank.gateway().restart();
+        consortium.awaitService();
+
+        var receipt = bank.gateway().receipt(old.operation().id());
+        consortium.await("an answer", receipt::isDone);
+        assertNotNull(assertDoesNotThrow(() -> receipt.join().receipt(), "the old receipt is gone"));
+    }
+
+    private static void retain(Consortium consortium, SimNode node, Retention retention) {
+        node.configure(Stories.SETTINGS.withStorage(Stories.SETTINGS.storage().withRetention(retention, 0)));
+        node.restart();
+        consortium.awaitCaughtUp(node);
+    }
+}

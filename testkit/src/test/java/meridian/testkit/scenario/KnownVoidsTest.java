@@ -1,0 +1,82 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import meridian.client.Await;
+import meridian.protocol.proof.EpochsFile;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.proof.Verifier;
+import meridian.protocol.wire.MalformedException;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.Payment;
+import meridian.testkit.simulation.SimAccount;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.search.Ceremony;
+import org.junit.jupiter.api.Test;
+
+/// The README's known issue of certificates that a restart ceremony voids. No design has a cure: see the journal.
+class KnownVoidsTest {
+    private final Consortium consortium = start();
+    private final SimAccount alice = consortium.accountHolding(100);
+    private final SimAccount bob = consortium.accountHolding(0);
+
+    /// The ceremony itself checks that its plan reaches every certified height.
+    @Test
+    @KnownBug("the ceremony ends at")
+    void aCeremonyKeepsACertificateWhoseHolderAndSignersHaveAllLostTheirDisks() {
+        consortium.runFor(ofSeconds(1));
+        List<SimNode> signers = consortium.members().subList(0, 3);
+        consortium.nodes().stream().filter(node -> !signers.contains(node)).forEach(Host::kill);
+        consortium.runFor(ofSeconds(1));
+        consortium.awaitCertificate(alice.pay(bob, 60));
+        consortium.runFor(ofSeconds(1));
+
+        consortium.hosts().forEach(Host::kill);
+        signers.forEach(SimNode::wipe);
+        consortium.banks().forEach(bank -> bank.gateway().wipe());
+
+        assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
+        Plots.assertServes(consortium);
+        assertEquals(60, bob.certifiedBalance());
+    }
+
+    /// The checker cannot take a block back, so the restart is that of a second run from the same genesis.
+    @Test
+    @KnownBug("a voided receipt is accepted")
+    void aVerifierThatHasOnlyTheGenesisRefusesAVoidedReceipt() {
+        consortium.runFor(ofSeconds(30));
+        alice.bank().waitFor(Await.COMMIT);
+        Payment voided = consortium.awaitCertificate(alice.pay(bob, 60));
+        Receipt receipt = requireNonNull(alice.bank()
+                .awaitRead(gateway -> gateway.receipt(voided.operation().id()))
+                .receipt());
+
+        Consortium restarted = start();
+        restarted.runFor(ofSeconds(1));
+        restarted.hosts().forEach(Host::kill);
+        assertTrue(new Ceremony(restarted, restarted.newDice()).hold());
+        restarted.awaitService();
+        var epochs = restarted.bank(0).awaitRead(gateway -> gateway.core().epochs(ofSeconds(1)));
+        Verifier told = newVerifier();
+        told.follow(EpochsFile.toJson(restarted.genesis(), epochs, 1));
+        assertThrows(MalformedException.class, () -> receipt.verify(told));
+
+        assertThrows(MalformedException.class, () -> receipt.verify(newVerifier()), "a voided receipt is accepted");
+    }
+
+    private Verifier newVerifier() {
+        return new Verifier(consortium.genesis(), consortium.domain().scheme());
+    }
+
+    private static Consortium start() {
+        return Simulation.withSeed(1).cores(4).standbys(1).start();
+    }
+}
