@@ -26,7 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 @AutoService(Subcommand.class)
 @Command(
         name = "cancel",
-        description = "Make sure that an id never pays, or learn that it has. Exits with 0 only if it moved no money.")
+        description = "Make sure that an id never pays, or learn that it has. Exits with 0 only if it is certified"
+                + " never to apply.")
 public final class CancelCommand implements Subcommand {
     private static final String NOT_SETTLED = ": the id is not settled; try again";
 

@@ -37,7 +37,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Send a file of transfers, and print CSV with the outcome of each.",
             "Each paying bank's transfers apply in the file's order. Submitting a file again pays nothing twice, and"
-                    + " a malformed file pays nothing. Exits with 0 if every outcome is certified, declines included."
+                    + " a malformed file pays nothing. Exits with 0 if every outcome is certified, declines included,"
+                    + " and the file holds no ISO 20022 message of another type."
         })
 public final class SubmitCommand implements Subcommand {
     @Mixin

@@ -46,8 +46,8 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(
         name = "restart",
-        description =
-                "Bring the ledger back after more than f members are lost for good. Takes over two thirds of the banks.")
+        description = "Bring the ledger back after more than f members are lost for good. Takes over two thirds of the"
+                + " banks that are not suspended.")
 public final class RestartCommand extends CommandGroup {
     @Command(
             description =

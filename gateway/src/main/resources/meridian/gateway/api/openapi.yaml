@@ -7,7 +7,7 @@ info:
     2f+1 committee members. Answers may gain fields, so a client should ignore those that it does not know.
 
     A token acts for one bank, within its scopes: `read` for every GET, `pay` for payments, `treasury` for funding and
-    closing a day, and `operate` for takeovers, reloads and snapshots.
+    closing a day, and `operate` for takeovers, reloads and snapshots. Either `pay` or `treasury` may cancel an id.
 servers:
   - url: /
 security:
@@ -133,7 +133,8 @@ paths:
       summary: Any kind of operation, exactly once for each id
       description: |
         As `POST /v1/transfers`, arrays included. A bank has one space of ids, so the routes under `/v1/transfers/{id}`
-        serve every kind. Funding and `close_day` need the scope `treasury`, and the others `pay`.
+        serve every kind. Funding and `close_day` need the scope `treasury`, a cancel needs `pay` or `treasury`, and
+        the others need `pay`.
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
@@ -454,7 +455,7 @@ components:
     Timeout:
       name: timeout_ms
       in: query
-      description: How long to wait. The default is 10,000 for a write and 2,000 for a read.
+      description: How long to wait. The default is 10,000 for a write or a hold's lookup, and 2,000 for another read.
       schema: { type: integer, minimum: 0, maximum: 600000 }
     Label:
       name: label
@@ -699,7 +700,11 @@ components:
         state: { type: string, enum: [opening, writing, spare, superseded, halted, stopped] }
         quorum: { type: boolean, description: Whether a new certificate arrived recently enough to accept writes. }
         can_pay: { type: boolean }
-        problem: { type: [string, "null"], description: "`no_quorum`, `bank_suspended`, `key_not_in_force` or `chain_stuck`." }
+        problem:
+          type: [string, "null"]
+          description: >-
+            Why it cannot pay: `no_quorum`, `opening`, `bank_suspended`, `key_not_in_force`, `chain_stuck`, `stalled`,
+            `halted` or `stopped`.
         epoch: { type: integer, format: int64 }
         height: { type: integer, format: int64 }
         indexed_batches: { type: integer, format: int64 }
