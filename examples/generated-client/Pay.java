@@ -16,7 +16,7 @@ final class Pay {
 
     public static void main(String[] arguments) throws Exception {
         DefaultApi api = new DefaultApi(Clients.of(arguments[0], Files.readString(Path.of(arguments[1])).strip()));
-        BigDecimal before = new BigDecimal(api.getBalance("B01-1", false, null, WAIT_MS, null).getBalance());
+        BigDecimal before = new BigDecimal(api.getBalance("B01-1", false, null, null, WAIT_MS, null).getBalance());
 
         Transfer first = transfer("1.00");
         Outcome paid = api.submitTransfer(first, WAIT_MS, null, true, null, null, null);
@@ -32,12 +32,12 @@ final class Pay {
 
         Operation cancel = new Operation().kind(Operation.KindEnum.CANCEL).id(UUID.randomUUID());
         expect(StatusEnum.CANCELLED, api.submitOperation(cancel, WAIT_MS, null, null, null, null, null).getStatus());
-        expect(paid.getHeight(), api.getTransfer(first.getId(), null, WAIT_MS).getHeight());
-        expect(first.getId(), api.getFeed(paid.getHeight(), paid.getIndex(), paid.getHeight(), WAIT_MS).getEntries().get(0).getId());
+        expect(paid.getHeight(), api.getTransfer(first.getId(), null, null, WAIT_MS).getHeight());
+        expect(first.getId(), api.getFeed(paid.getHeight(), paid.getIndex(), paid.getHeight(), true, WAIT_MS).getEntries().get(0).getId());
         expect("B01", api.getStatus().getBank());
-        expect(true, api.getLedger(null, WAIT_MS).getDay() >= 1);
+        expect(true, api.getLedger(null, null, WAIT_MS).getDay() >= 1);
 
-        String after = api.getBalance("B01-1", true, several.get(1).getHeight(), WAIT_MS, null).getBalance();
+        String after = api.getBalance("B01-1", true, several.get(1).getHeight(), true, WAIT_MS, null).getBalance();
         expect(before.subtract(new BigDecimal("3.00")), new BigDecimal(after));
         System.out.println("paid 3.00 from B01-1, which now holds " + after);
         System.exit(0);
