@@ -1,7 +1,5 @@
 package meridian.cli.banking;
 
-import static java.time.temporal.ChronoUnit.DAYS;
-
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.time.Instant;
@@ -12,6 +10,7 @@ import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.banking.Sending.Request;
+import meridian.cli.consortium.Expiry;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.csv.Spellings;
 import meridian.protocol.operation.Amount;
@@ -62,8 +61,8 @@ public final class FundingCommand extends CommandGroup {
 
         /// Whoever holds the treasury token can send a signed approval again, so the signature itself must lapse in
         /// time. The limit changes only at midnight, so that a pending command repeats with the same bytes.
-        long expiresMs() {
-            Instant latest = Instant.now().truncatedTo(DAYS).plus(7, DAYS);
+        long expiresMs(Sending sending) throws IOException {
+            Instant latest = Expiry.ofApproval(sending.dir.open());
             return (until != null && until.isBefore(latest) ? until : latest).toEpochMilli();
         }
     }
@@ -102,7 +101,7 @@ public final class FundingCommand extends CommandGroup {
             ObjectNode json = operation(kind, sending, terms);
             if (own.hasTreasuryKey() || own.cluster().genesis().rulesVersion() > 1 || approvers.until != null) {
                 long expiresMs =
-                        approvers.onlyPrints ? approvers.expiresMs() : expiryOfRepeat(sending, bank, approvers);
+                        approvers.onlyPrints ? approvers.expiresMs(sending) : expiryOfRepeat(sending, bank, approvers);
                 Consent consent = new Consent.Terms(
                                 kind, sending.account(terms.account), amount, new Reference(terms.reference), expiresMs)
                         .signedBy(own.treasuryKey(), own.domain());
@@ -126,7 +125,7 @@ public final class FundingCommand extends CommandGroup {
                 .flatMap(receipt -> Optional.ofNullable(receipt.findValue("expires_ms")))
                 .map(JsonNode::asLong)
                 .filter(stored -> stored <= asked)
-                .orElseGet(approvers::expiresMs);
+                .orElse(approvers.expiresMs(sending));
     }
 
     private static void settle(Kind kind, Sending sending, Terms terms) throws IOException, InterruptedException {

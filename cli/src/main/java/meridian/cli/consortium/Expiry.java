@@ -1,14 +1,18 @@
 package meridian.cli.consortium;
 
+import static java.time.temporal.ChronoUnit.DAYS;
+
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.OptionalLong;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.json.Json;
 
-/// When a new proposal expires. The ledger judges that by its own time, which may be far from this machine's.
-final class Expiry {
+/// When a new proposal or approval expires. The ledger judges that by its own time, which may be far from this
+/// machine's.
+public final class Expiry {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_ASKED = 14;
 
@@ -28,6 +32,17 @@ final class Expiry {
         if (ledgerMillis.isEmpty()) return byClock;
         long nowMillis = ledgerMillis.getAsLong();
         return Math.clamp(byClock, nowMillis + life.toMillis(), nowMillis + longest.toMillis() - SLACK_MILLIS);
+    }
+
+    /// The seventh midnight in UTC, by the ledger's time if that is ahead of the clock.
+    public static Instant ofApproval(Cluster cluster) throws IOException {
+        return ofApproval(System.currentTimeMillis(), ledgerMillis(cluster));
+    }
+
+    static Instant ofApproval(long clockMillis, OptionalLong ledgerMillis) {
+        return Instant.ofEpochMilli(Math.max(clockMillis, ledgerMillis.orElse(0)))
+                .truncatedTo(DAYS)
+                .plus(7, DAYS);
     }
 
     private static OptionalLong ledgerMillis(Cluster cluster) throws IOException {

@@ -15,6 +15,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.ConfirmedRoster;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.crypto.Ed25519;
@@ -64,7 +65,7 @@ public final class OwnNodes implements AutoCloseable {
 
     /// A gateway's if there is one, since that has the handovers too.
     static RosterFile rosterOf(Cluster cluster) throws IOException {
-        Optional<RosterFile> confirmed = KnownRoster.confirmedByAGateway(cluster);
+        Optional<RosterFile> confirmed = ConfirmedRoster.ask(cluster);
         if (confirmed.isPresent()) return confirmed.get();
         try (var nodes = new OwnNodes(cluster)) {
             Reading reading = nodes.newest();

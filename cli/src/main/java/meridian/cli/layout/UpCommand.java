@@ -12,11 +12,11 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.cluster.ConfirmedRoster;
 import meridian.cli.cluster.Machine;
 import meridian.cli.cluster.Ports;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
-import meridian.cli.consortium.KnownRoster;
 import meridian.cli.layout.Placement.Spot;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;
@@ -55,9 +55,7 @@ public final class UpCommand implements Subcommand {
     private List<Entry> passOverUnlisted(Cluster cluster, List<Entry> waiting) {
         if (!cluster.nodes().containsAll(waiting)) return List.of();
         try {
-            Roster roster = KnownRoster.confirmedByAGateway(cluster)
-                    .map(RosterFile::roster)
-                    .orElse(null);
+            Roster roster = ConfirmedRoster.ask(cluster).map(RosterFile::roster).orElse(null);
             List<Entry> unlisted = waiting.stream()
                     .filter(node -> roster != null && roster.node(node.name()) == null)
                     .toList();

@@ -23,6 +23,17 @@ class ExpiryTest {
                 afterNow(OptionalLong.of(NOW - ofDays(3).toMillis())));
     }
 
+    @Test
+    void anApprovalLastsAboutAWeekOfLedgerTimeThoughThatIsAhead() {
+        long ahead = NOW + ofDays(400).toMillis();
+
+        assertEquals(
+                6,
+                Duration.ofMillis(Expiry.ofApproval(NOW, OptionalLong.of(ahead)).toEpochMilli() - ahead)
+                        .toDays());
+        assertEquals(Expiry.ofApproval(NOW, OptionalLong.empty()), Expiry.ofApproval(NOW, OptionalLong.of(1)));
+    }
+
     private static Duration afterNow(OptionalLong ledgerMillis) {
         return Duration.ofMillis(Expiry.after(ofHours(1), ofDays(1), NOW, ledgerMillis) - NOW);
     }

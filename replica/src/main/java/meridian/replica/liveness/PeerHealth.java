@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
-import meridian.replica.signing.SyncTimes;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +74,7 @@ public final class PeerHealth {
         if (!(message instanceof Heartbeat heartbeat)) return;
         contact.heartbeat = heartbeat;
         contact.heartbeatNanos = arrivedNanos;
-        contact.syncNanos = Math.min(heartbeat.syncNanos(), SyncTimes.HUNG_NANOS);
+        contact.syncNanos = Math.min(heartbeat.syncNanos(), Timing.HUNG_SYNC_NANOS);
         contact.clockMillis = heartbeat.wallMillis() + contact.roundTripNanos / 2 / 1_000_000;
         contact.clockOffsetMillis = contact.clockMillis - arrivedMillis;
         long roundTripNanos = arrivedNanos - heartbeat.echoNanos();

@@ -14,8 +14,8 @@ import meridian.replica.consensus.Consensus;
 import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Turns;
 import meridian.replica.signing.SigningGuard;
-import meridian.replica.signing.SyncTimes;
 import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// This node's heartbeats, and what it makes of the others': who is there, and who should get no turn.
@@ -103,7 +103,7 @@ final class Heartbeats {
                     || isJustBack
                     || trails
                     || !hearsAQuorum()
-                    || guard.syncs().runningNanos(nowNanos) > SyncTimes.HUNG_NANOS
+                    || guard.syncs().runningNanos(nowNanos) > Timing.HUNG_SYNC_NANOS
                     || node.load().lagNanos(nowNanos) > node.timing().nanos(Span.SILENCE);
         }
         Heartbeat last = node.health().heartbeat(seat.peer(member), nowNanos);

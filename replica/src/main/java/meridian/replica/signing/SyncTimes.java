@@ -1,14 +1,11 @@
 package meridian.replica.signing;
 
-import java.time.Duration;
+import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// How long the signing record's syncs take. Timeouts allow for that, so a disk that hung must not pass for a slow one
 /// once it is back. Written on the journal's loop, and read on any.
 public final class SyncTimes {
-    /// A sync that takes longer is an outage, unless the one before it did too.
-    public static final long HUNG_NANOS = Duration.ofSeconds(2).toNanos();
-
     private long lastNanos;
     private volatile long usualNanos;
     private volatile @Nullable Long begunNanos;
@@ -19,9 +16,9 @@ public final class SyncTimes {
 
     void ended(long nowNanos) {
         long tookNanos = runningNanos(nowNanos);
-        long averageNanos = (7 * usualNanos + Math.min(tookNanos, Math.max(HUNG_NANOS, lastNanos))) / 8;
+        long averageNanos = (7 * usualNanos + Math.min(tookNanos, Math.max(Timing.HUNG_SYNC_NANOS, lastNanos))) / 8;
         // The average falls only with further syncs, and a view that waits for a timeout makes none.
-        usualNanos = Math.min(averageNanos, Math.max(HUNG_NANOS / 4, Math.max(tookNanos, lastNanos)));
+        usualNanos = Math.min(averageNanos, Math.max(Timing.HUNG_SYNC_NANOS / 4, Math.max(tookNanos, lastNanos)));
         lastNanos = tookNanos;
         begunNanos = null;
     }

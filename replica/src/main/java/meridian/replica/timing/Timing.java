@@ -14,6 +14,9 @@ import java.util.Map;
 public record Timing(Map<Span, Long> changed) {
     public static final Timing DEFAULT = new Timing(Map.of());
 
+    /// A sync that takes longer is an outage, unless the one before it did too.
+    public static final long HUNG_SYNC_NANOS = Duration.ofSeconds(2).toNanos();
+
     private static final long MAX_MILLIS = 3_600_000;
 
     /// Gateways, `status` and the watch on members take a longer pause in blocks or heartbeats for an outage.
