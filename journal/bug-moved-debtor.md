@@ -17,7 +17,6 @@ alone, which lags at a spare, so it is now given only once the index covers a co
 **Cost.** For such agents, one pass over the file for each bank of the folder. A folder of one bank asks only about
 other banks' rows.
 
-**Not chosen.** Nothing stops a sender that takes a settled message to the new bank's own gateway. That bank may not
-read the old one's ids, and the ledger keeps no ids at all, so it would take a ledger-wide index of every id. One UETR
-also rightly passes through several banks. The sender knows that it has changed banks, and the manual tells it where to
-resend.
+**Still open.** A settled message that is taken to the new bank's own gateway is paid again, since that bank may not
+read the old one's ids. We first argued that only a ledger-wide index of ids could stop that. An independent check
+showed otherwise: the directory could record the former bank, and older messages could be held as `PDNG`.

@@ -13,5 +13,8 @@ gateway also recognises seals that were made from its key alone.
 
 **Test.** `IsoApiTest`, which had expected `DS02`, and `SaltFileTest`.
 
-**Cost.** Members see why a transaction was rejected, as they see why one is declined. Earlier rejections hold no
-reason, and a secret that is in neither file is gone, so those answers stay.
+**Cost.** Members see why a transaction was rejected, as they see why one is declined.
+
+**Still open.** Earlier rejections hold no reason, and can get `DS02`. We first argued that this must stay. An
+independent check showed that a reason which lies in the transaction itself can be worked out again. A secret that is
+in neither file is gone.
