@@ -13,7 +13,7 @@ ways of treating a damaged log cost either safety or liveness. So the log has to
 | A good record after a bad one means damage | Unsynced writes may survive out of order, so it fences healthy nodes. It misses damage to the last record |
 | A marker appended after each sync | No extra page to write, but a zeroed or truncated tail takes the marker with it |
 | A mark in a separate file, never synced | Free, but a power loss can set it back by as long as the kernel delays writing |
-| A mark in the segment's header, made durable by the next sync | Chosen. It is wrong only about the last group, and only if damage and a power loss coincide. The signing journal [now syncs it at once](bug-damaged-last-vote.md) |
+| A mark in the segment's header, made durable by the next sync | Chosen. It is wrong only about the last group, and only if damage and a power loss coincide |
 
 The time for appending 4 KB and syncing, over 2,000 interleaved rounds on a virtual machine that was heavily loaded:
 

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A record's *position* counts bytes from the start of the log and never changes. After each sync the
 /// log notes how far it is synced. What fails its checksum beyond that mark is a torn tail, and is
-/// dropped on opening; what fails below it is damage, and is reported to whoever reads it. In a log of
-/// votes the mark is durable before [#sync] returns. In others, whose records peers can supply again, it
-/// becomes so with the next sync.
+/// dropped on opening; what fails below it is damage, and is reported to whoever reads it. The mark
+/// itself becomes durable with the next sync, so only damage to the very last synced group that
+/// coincides with a power loss can pass for a torn tail.
 public final class RecordLog implements AutoCloseable {
     public static final int MAX_RECORD_BYTES = 64 << 20;
 
@@ -39,7 +39,6 @@ public final class RecordLog implements AutoCloseable {
     private final int segmentBytes;
     private final RandomGenerator random;
     private final SpareSegments spares;
-    private final boolean syncsMark;
     private final NavigableSet<Long> bases = new TreeSet<>();
     private final ByteBuffer unwritten = ByteBuffer.allocate(BUFFER_BYTES);
     private Segment current;
@@ -52,8 +51,8 @@ public final class RecordLog implements AutoCloseable {
         return new RecordLog(disk, segmentBytes, random, null);
     }
 
-    /// Opens a log of votes, of which none may pass for a torn tail once it is synced. To keep its syncs quick it
-    /// reuses dropped segments, and has `background` (another loop) zero-fill new ones. No append waits for that.
+    /// Opens a log with quick syncs: it reuses dropped segments, and has `background` (another loop)
+    /// zero-fill new ones. An append never waits for that.
     public static RecordLog open(Disk disk, int segmentBytes, RandomGenerator random, Executor background) {
         return new RecordLog(disk, segmentBytes, random, background);
     }
@@ -62,7 +61,6 @@ public final class RecordLog implements AutoCloseable {
         this.disk = disk;
         this.segmentBytes = segmentBytes;
         this.random = random;
-        this.syncsMark = background != null;
         this.spares = new SpareSegments(disk, Segment.HEADER_BYTES + segmentBytes, background);
         for (String name : disk.list()) {
             if (SEGMENT_NAME.matcher(name).matches()) bases.add(HexFormat.fromHexDigitsToLong(name, 0, 16));
@@ -149,7 +147,6 @@ public final class RecordLog implements AutoCloseable {
         current.sync();
         synced = end;
         current.writeMark(synced);
-        if (syncsMark) current.sync();
     }
 
     /// The record at a position from [#start] on that [#append] or [#replay] gave.

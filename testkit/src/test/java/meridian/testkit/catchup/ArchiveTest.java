@@ -57,10 +57,7 @@ class ArchiveTest {
         var traffic = consortium.startTraffic(15);
         awaitUploads(consortium, consortium.nodes(), 50);
         SimBank bank = consortium.bank(0);
-        // The longest wait grows with the time that is watched, so the calm lasts as long as the faults will.
-        Duration calmFrom = consortium.now();
-        consortium.runFor(ofSeconds(24));
-        Duration calm = traffic.waitAt(1, bank, calmFrom, consortium.now().minusSeconds(1));
+        Duration calm = traffic.waitAt(1, bank, ofSeconds(1), consortium.now().minusSeconds(1));
         Duration from = consortium.now();
 
         for (Fault fault : List.of(Fault.FORGETFUL, Fault.FULL, Fault.LYING, Fault.DOWN, Fault.SLOW, Fault.SILENT)) {

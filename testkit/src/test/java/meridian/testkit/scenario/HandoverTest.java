@@ -25,7 +25,6 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
-import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.network.Weather;
 import org.junit.jupiter.api.Test;
 
@@ -49,8 +48,6 @@ class HandoverTest {
     private final List<Sent> sent = new ArrayList<>();
 
     HandoverTest() {
-        // Trips are counted by the clock, so a vote's two syncs must stay a small part of one.
-        consortium.nodes().forEach(node -> node.disk().slowSyncs(Volume.USUAL_SYNC.dividedBy(2)));
         consortium.network().tap((machine, message) -> sent.add(new Sent(consortium.now(), machine, message)));
         leaver.kill();
     }
