@@ -1,6 +1,5 @@
 package meridian.testkit.storage;
 
-import meridian.testkit.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -15,6 +14,7 @@ import java.util.List;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.storage.DamagedLogException;
 import meridian.replica.storage.RecordLog;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.machine.Dice;
 import org.junit.jupiter.api.Test;
