@@ -62,6 +62,19 @@ class TransferCsvTest {
         assertTrue(message.contains(expected), message);
     }
 
+    @ParameterizedTest
+    @CsvSource({"deadline_ms, 17", "deadline_ms, ''", "reference, be", "linked, ''"})
+    void aFileThatMayBeCutInItsLastTermIsRefused(String column, String rest) {
+        byte[] file = ("id,from,to,amount," + column + "\n" + ID + ",B01-1,B02-1,5.00," + rest).getBytes(UTF_8);
+        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+
+        var refusal = assertThrows(
+                MalformedException.class,
+                () -> TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, false));
+
+        assertTrue(String.valueOf(refusal.getMessage()).contains("looks cut off"), refusal::getMessage);
+    }
+
     private Transfers read(String rows) throws IOException {
         String text = String.join(",", OrderForm.TRANSFER.fields()) + ("/" + rows).replace("/", "\n" + ID + ",") + "\n";
         var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));

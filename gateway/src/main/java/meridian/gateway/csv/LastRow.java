@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /// Notices a file that may have been cut off inside its last row. Many whole files have no last line end, so that alone
 /// says nothing: the row must also end in a cell that would mean something else if it were cut, or unlike every other.
 final class LastRow {
-    /// The beginning of an account, or of a bank's name, is another one.
-    private static final Set<String> NAMING = Set.of("from", "to", "account", "target", "identifier");
+    /// The beginning of an account, a bank's name, a deadline or a reference is another one.
+    private static final Set<String> NAMING = Set.of("from", "to", "account", "target", "identifier", "deadline_ms", "reference");
 
     /// Left empty, these stand for a default that may be the opposite of what was written.
-    private static final Set<String> DEFAULTING = Set.of("action", "currency");
+    private static final Set<String> DEFAULTING = Set.of("action", "currency", "linked");
 
     /// `1.25` is also the beginning of `1.250,00`.
     private static final Pattern START_OF_THOUSANDS = Pattern.compile("[^0-9]*[1-9][0-9]{0,2}[.,][0-9]{1,3}");

@@ -57,7 +57,10 @@ class ArchiveTest {
         var traffic = consortium.startTraffic(15);
         awaitUploads(consortium, consortium.nodes(), 50);
         SimBank bank = consortium.bank(0);
-        Duration calm = traffic.waitAt(1, bank, ofSeconds(1), consortium.now().minusSeconds(1));
+        // The longest wait grows with the time that is watched, so the calm lasts as long as the faults will.
+        Duration calmFrom = consortium.now();
+        consortium.runFor(ofSeconds(24));
+        Duration calm = traffic.waitAt(1, bank, calmFrom, consortium.now().minusSeconds(1));
         Duration from = consortium.now();
 
         for (Fault fault : List.of(Fault.FORGETFUL, Fault.FULL, Fault.LYING, Fault.DOWN, Fault.SLOW, Fault.SILENT)) {
@@ -74,6 +77,7 @@ class ArchiveTest {
         }
         Duration troubled = traffic.waitAt(1, bank, from, consortium.now().minusSeconds(1));
         assertTrue(troubled.compareTo(calm.multipliedBy(3).dividedBy(2)) < 0, troubled + " against " + calm);
+        assertTrue(troubled.toNanos() <= 14_700_000, troubled::toString);
 
         traffic.stop();
         consortium.nodes().forEach(node -> bucketOf(node).suffer(Fault.NONE));
