@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry
+One file for each [bug](#bugs), and one for each design decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry
 describes the code of its time. [The manual](../README.md#manual) describes the present.
 
 ## Ordering
@@ -90,3 +90,105 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [benchmark](benchmark.md): How the benchmark checks a million transfers a second.
 - [operating-drills](operating-drills.md): What running the manual found.
 - [release-1-figures](release-1-figures.md): All that was measured on release 1.0.0.
+
+## Bugs
+
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
+- [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
+- [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
+- [abandoned-segments](bug-abandoned-segments.md): An emptied node takes an abandoned branch back from its store.
+- [absent-node-above-restart](bug-absent-node-above-restart.md): An absent node with voided blocks never followed a restart, and accused the new members.
+- [accents](bug-accents.md): One bank's accents held up a gateway's other banks.
+- [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
+- [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive strikes its own segment from its list.
+- [audit-changes-backup](bug-audit-changes-backup.md): `audit` wrote to the backup that it read.
+- [audit-checkpoint](bug-audit-checkpoint.md): `audit --resume` saved a state that it could not load, and called uncertified heights sound.
+- [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` calls a log sound whose newest file is damaged.
+- [bad-sector-in-index](bug-bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
+- [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder takes a bare mount point for its store.
+- [bounds-beyond-a-manifest](bug-bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
+- [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
+- [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
+- [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
+- [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
+- [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
+- [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
+- [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
+- [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
+- [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote can pass for a torn tail.
+- [deaf-member](bug-deaf-member.md): A member that heard nothing kept getting turns.
+- [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
+- [disk-fills](bug-disk-fills.md): One bank can add 200 GB a day to every node's disk.
+- [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
+- [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
+- [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
+- [fifth-gateway-fights](bug-fifth-gateway-fights.md): A bank's fifth gateway began an endless fight over the writer.
+- [fork-spoils-logs](bug-fork-spoils-logs.md): A node stored the blocks and handovers of a rival branch.
+- [founders-gone](bug-founders-gone.md): Once the founding nodes were gone, no empty disk could catch up.
+- [full-window](bug-full-window.md): One lying leader stopped the ledger by filling the 32 MiB.
+- [funding-while-time-is-ahead](bug-funding-while-time-is-ahead.md): No money could be issued while ledger time was over a week ahead.
+- [green-but-cannot-pay](bug-green-but-cannot-pay.md): A gateway that could not pay called itself healthy.
+- [guessed-amounts](bug-guessed-amounts.md): `submit` paid a cut amount, and guessed at one with three decimals.
+- [half-written-files](bug-half-written-files.md): A new file could be left empty under its final name.
+- [halt-at-each-start](bug-halt-at-each-start.md): Once f+1 founding members had been replaced as cheats, every start was a halt.
+- [headers-fill-heap](bug-headers-fill-heap.md): Waiting requests with many headers ran a gateway out of memory.
+- [heights-went-back](bug-heights-went-back.md): A read was below a height that the client had seen.
+- [hidden-certificate](bug-hidden-certificate.md): A certificate that only liars held kept a member aside for good.
+- [hold-index](bug-hold-index.md): A posted hold was reported as open, or as never placed.
+- [hung-disk-timeout](bug-hung-disk-timeout.md): After a hang of the disks, the timeout was a third of the hang.
+- [inherited-padding](bug-inherited-padding.md): Padding that became final in the next view cost its proposer nothing.
+- [inherited-time](bug-inherited-time.md): Clocks decided whether a view could keep its base.
+- [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
+- [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
+- [late-watcher-never-prunes](bug-late-watcher-never-prunes.md): A watcher that joined after the genesis never dropped a block.
+- [linked-id](bug-linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
+- [listing-cut-short](bug-listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
+- [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
+- [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
+- [malformed-errand](bug-malformed-errand.md): A malformed message between two gateways stopped the process.
+- [metrics-of-other-banks](bug-metrics-of-other-banks.md): One bank's token read every bank's metrics.
+- [moved-debtor](bug-moved-debtor.md): After a change of the directory a pacs.008 was paid again, or shown with the wrong payee.
+- [names-stall-banks](bug-names-stall-banks.md): One bank's small requests held up the other banks.
+- [old-disk-after-outage](bug-old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
+- [old-finalize-denied](bug-old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
+- [ordinary-files](bug-ordinary-files.md): Ordinary files were refused, and one was misreported.
+- [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
+- [pledge-of-unseen-blocks](bug-pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
+- [preloaded-provider](bug-preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
+- [proposal-hid-keys](bug-proposal-hid-keys.md): A proposal could hide another bank's payment key.
+- [pruner-never-refills](bug-pruner-never-refills.md): A node set to `prune` never fetched blocks that no archive had signed for.
+- [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.
+- [rejection-reason](bug-rejection-reason.md): A resend of a rejected pacs.008 lost its reason, and a new gateway its salt.
+- [removed-node-in-layout](bug-removed-node-in-layout.md): A removed node broke `up` and the restart ceremony.
+- [repeated-batches](bug-repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
+- [replayed-came-late](bug-replayed-came-late.md): `replayed: false` came after the caller had the outcome.
+- [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
+- [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
+- [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
+- [restore-holds-all-banks](bug-restore-holds-all-banks.md): A gateway process answered no bank until all were restored.
+- [restore-makes-an-archive](bug-restore-makes-an-archive.md): A restore made a pruning node an archive for good.
+- [restored-node-exits](bug-restored-node-exits.md): A node with an old disk and a slow clock exited.
+- [revoked-node-key](bug-revoked-node-key.md): A revoked node key could read from a starting node.
+- [rollback-seen-only-by-liars](bug-rollback-seen-only-by-liars.md): An old disk is not fenced if its lost votes reached only liars.
+- [share-in-standstill](bug-share-in-standstill.md): A bank's `bank_bytes_per_day` never refills while ledger time stands still.
+- [slow-disks](bug-slow-disks.md): Two slow disks started a storm of view changes.
+- [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
+- [stale-block-index](bug-stale-block-index.md): A node served the blocks of other heights.
+- [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
+- [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
+- [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
+- [time-ahead](bug-time-ahead.md): Ledger time that was ahead locked out acts, swaps and the ceremony.
+- [tls-half-close](bug-tls-half-close.md): A TLS caller that closed its side lost its answers.
+- [transfer-across-a-fork](bug-transfer-across-a-fork.md): A state transfer carried a node across a fork.
+- [treasury-cancel-unlogged](bug-treasury-cancel-unlogged.md): A cancel with the treasury's token was not logged.
+- [twins-out-of-order](bug-twins-out-of-order.md): `submit` applied twins out of order after a stall.
+- [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
+- [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
+- [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.
+- [unmounted-store](bug-unmounted-store.md): A `folder` store that was not mounted passed for an empty one.
+- [unproven-roster](bug-unproven-roster.md): Accounts were named by a roster that nobody had proven.
+- [unsealed-twins](bug-unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
+- [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
+- [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
+- [weightless-opening](bug-weightless-opening.md): An unchecked opening weighed nothing.
+- [zero-wait](bug-zero-wait.md): A liar's wait of 0 ms cancels every refill while ledger time stands still.

@@ -13,3 +13,5 @@
 **Test.** `LossesTest`.
 
 **Cost.** None.
+
+**An independent check** found that no plan can keep a certificate of which no report has a trace, but that it need not be voided unasked. The ceremony could ask for `--void-lost-blocks` whenever too few members report from whole disks.

@@ -14,3 +14,5 @@ What is left is to fail safely and with notice, and that holds. A node stops bef
 last day's growth. The consortium can lower the bound or suspend the bank. With an object store, or with five archives, a member's disk stays flat.
 
 The one thing that a design could narrow is the burst: a bank may spend a day's bytes at once, so the notice can be as short as that takes. A disk with less than 200 GB free can be filled within it.
+
+**An independent check** found that this shows only that an endless history needs endless room. A smaller burst, a bound across all banks, or throttling when a quorum's disks run low would each do better. So it is open.

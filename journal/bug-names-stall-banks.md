@@ -17,3 +17,5 @@
 ## What no server can do
 
 A flood of connections without a token can still delay a new connection that has one. Until its first request has been read, the two are the same to the server: behind a load balancer they even have one address. Whatever order it takes them in, the new one waits behind some of the flood. A connection that has shown its token is not among them.
+
+**An independent check** found the argument on floods sound only for one shared listener. One for each bank would do better.

@@ -12,3 +12,5 @@ newcomer and the writer, that share only two members. Those two lie, and the led
 committee must wait. The window adds no new kind of outage: a set that fails in it would also have failed just before the swap, or just after.
 
 **Test.** `KnownStopsTest.aQuorumOfTheNewCommitteeResumesAfterAnOutageInsideASwap`, which is expected to fail.
+
+**An independent check** found the argument sound. It does not show that the present window is the smallest.

@@ -21,3 +21,5 @@ that moment, perhaps from another archive. Pruning needs the pledges of 2f+1 ban
 unless enough other archives pledge.
 
 **Rejected.** Dropping the entries that a store lacks, since it may be lying or unmounted. Listing the objects, since a listing is bounded and a history is not.
+
+**An independent check** found the argument sound only where every copy is destroyed. Pledges that expire, and sampled challenges, would do better against an archive that is honest but broken.

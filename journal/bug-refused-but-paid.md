@@ -26,3 +26,5 @@ the id may still lie in their pools, signed by a writer that has since died.
 **What no design can do.** A copy that is still in a socket or at the other gateway can apply after a refusal, since the refusing gateway has never seen it and the caller must be free to
 send a refused id again. Without a quorum nothing can be proven either, so f liars among the members that a writer hears can hide a takeover from it, as can the first second of a cut.
 A lookup does not carry an operation's fields, so a cut-off spare cannot turn one into the outcome of a resend, and says `unknown`.
+
+**An independent check** found it sound that a gateway with no quorum cannot prove an id unused, but not that a false `refused` is unavoidable: it could say `unknown` in the first second of a cut too.

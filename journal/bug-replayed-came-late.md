@@ -15,3 +15,5 @@ From then on only a call that came before the batch was signed can be told that 
 
 **No design can make it always come.** The answer that carries it can be lost after it has left. The gateway cannot tell that from a caller who got it and sends again, so it must either repeat `false`,
 and the caller books twice, or not, and it never comes. The manual says to book on the first outcome.
+
+**An independent check** found the argument sound, since an answer can be lost. Dropping all untold ids when the twin is silent is a choice.

@@ -17,3 +17,5 @@ state. The questions are on disk until they are answered, whatever the node prun
 
 **Left open.** After those 2 s, or once every peer has declined, the node takes the state unchecked and may vote. Waiting
 for good would be safe, but then an archive that is down could stop a ledger without a single liar, and a fork needs more than f.
+
+**An independent check** found this a trade-off and no proof. Pruning nodes could keep enough hashes to answer.

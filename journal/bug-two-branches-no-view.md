@@ -11,3 +11,5 @@ those that are up, so any base may void a certificate that a bank holds. The cas
 certificate of all 3f+1 would cure it, at the price of the three trips whenever one member is slow. The 10 s need 2f+1 honest members.
 
 **Test.** `KnownStopsTest.aViewOpensThoughItsProposerSignedTwoBranchesAndFOthersAreDown`, which is expected to fail.
+
+**An independent check** found the argument sound.

@@ -25,7 +25,7 @@ class AbandonedSegmentsTest {
     private final Dice dice = new Dice(1);
     private final ObjectStore store = new SimBucket(dice.fork()).clientOf(null);
 
-    /// As after `--abandon-branch`, where the fork lasted long enough for blocks of it to be stored.
+    /// Its disk was lost after a fork, and the fork lasted long enough for blocks of it to be stored.
     @Test
     @KnownBug("a block of the abandoned branch")
     void anEmptiedNodeTakesNoSegmentOfItsOldBranchBackFromItsStore() {
