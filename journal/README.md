@@ -99,6 +99,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [abandoned-segments](bug-abandoned-segments.md): An emptied node takes an abandoned branch back from its store.
 - [absent-node-above-restart](bug-absent-node-above-restart.md): An absent node with voided blocks never followed a restart, and accused the new members.
 - [accents](bug-accents.md): One bank's accents held up a gateway's other banks.
+- [another-banks-cancel](bug-another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
 - [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
 - [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive strikes its own segment from its list.
 - [audit-changes-backup](bug-audit-changes-backup.md): `audit` wrote to the backup that it read.
@@ -108,6 +109,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder takes a bare mount point for its store.
 - [bounds-beyond-a-manifest](bug-bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
+- [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
@@ -140,6 +142,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [inherited-time](bug-inherited-time.md): Clocks decided whether a view could keep its base.
 - [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
+- [late-restart-signature](bug-late-restart-signature.md): A late signature on a restart forks a ledger that has gone on.
 - [late-watcher-never-prunes](bug-late-watcher-never-prunes.md): A watcher that joined after the genesis never dropped a block.
 - [linked-id](bug-linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
 - [listing-cut-short](bug-listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
@@ -153,6 +156,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [old-finalize-denied](bug-old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
 - [ordinary-files](bug-ordinary-files.md): Ordinary files were refused, and one was misreported.
 - [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
+- [pending-message-after-move](bug-pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
 - [pledge-of-unseen-blocks](bug-pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
 - [preloaded-provider](bug-preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
 - [proposal-hid-keys](bug-proposal-hid-keys.md): A proposal could hide another bank's payment key.
@@ -160,7 +164,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.
 - [rejection-reason](bug-rejection-reason.md): A resend of a rejected pacs.008 lost its reason, and a new gateway its salt.
 - [removed-node-in-layout](bug-removed-node-in-layout.md): A removed node broke `up` and the restart ceremony.
+- [reordered-twins-after-move](bug-reordered-twins-after-move.md): After a debtor moves, `submit` pays what the old bank calls a duplicate.
 - [repeated-batches](bug-repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
+- [replaced-key-signs-restart](bug-replaced-key-signs-restart.md): A replaced governance key still reports and signs in a restart.
 - [replayed-came-late](bug-replayed-came-late.md): `replayed: false` came after the caller had the outcome.
 - [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
 - [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
@@ -170,6 +176,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [restored-node-exits](bug-restored-node-exits.md): A node with an old disk and a slow clock exited.
 - [revoked-node-key](bug-revoked-node-key.md): A revoked node key could read from a starting node.
 - [rollback-seen-only-by-liars](bug-rollback-seen-only-by-liars.md): An old disk is not fenced if its lost votes reached only liars.
+- [second-report-ignores-gateway](bug-second-report-ignores-gateway.md): A second `restart report` ignores `--gateway-data`.
+- [settled-message-rejected-after-upgrade](bug-settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
 - [share-in-standstill](bug-share-in-standstill.md): A bank's `bank_bytes_per_day` never refills while ledger time stands still.
 - [slow-disks](bug-slow-disks.md): Two slow disks started a storm of view changes.
 - [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
@@ -185,6 +193,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.
+- [unlisted-debtor-refused](bug-unlisted-debtor-refused.md): `verify-message` refuses a true payment from a debtor that is not listed.
 - [unmounted-store](bug-unmounted-store.md): A `folder` store that was not mounted passed for an empty one.
 - [unproven-roster](bug-unproven-roster.md): Accounts were named by a roster that nobody had proven.
 - [unsealed-twins](bug-unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
