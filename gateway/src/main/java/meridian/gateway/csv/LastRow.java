@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// says nothing: the row must also end in a cell that would mean something else if it were cut, or unlike every other.
 final class LastRow {
     /// The beginning of an account, a bank's name, a deadline or a reference is another one.
-    private static final Set<String> NAMING = Set.of("from", "to", "account", "target", "identifier", "deadline_ms", "reference");
+    private static final Set<String> NAMING =
+            Set.of("from", "to", "account", "target", "identifier", "deadline_ms", "reference");
 
     /// Left empty, these stand for a default that may be the opposite of what was written.
     private static final Set<String> DEFAULTING = Set.of("action", "currency", "linked");
