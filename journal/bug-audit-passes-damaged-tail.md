@@ -1,7 +1,15 @@
-# `audit` calls a log sound whose newest file is damaged
+# `audit` called a log sound whose newest file was damaged
 
-**Found by.** A model-run test of the fixes to storage. It is open, and has no test yet.
+**Found by** a model-run test of the fixes to storage.
 
-**How it showed.** One flipped bit turned "1 to 976 are sound" into "1 to 730 are sound", with exit code 0. On data of 2.0.0, that release named the damaged height, so the new block index made this worse. `node check-backup` refuses the same folder.
+**How it showed.** One flipped bit turned "1 to 976 are sound" into "1 to 730 are sound", with exit code 0. On data of 2.0.0, that release named the damaged height, so the new block index had made this worse.
 
-**Cause.** `BlockLog.scanUnindexed` passes over damage in silence, and `AuditRun` takes the end of the history from what is held.
+**Cause.** The audit took the end of the history from what the log holds, and a log forgets what is damaged. Below the newest block that leaves a gap, but above it nothing. Opening the log passed
+over such damage in silence. Where the index listed the blocks, the damage was logged, and the audit still ended early with success.
+
+**Fix.** The log checks the synced bytes after its newest block when it opens, logs and counts damage there, and remembers the highest height that it has lost. The audit fails if that is above its end.
+A torn tail is still no damage.
+
+**Test.** `AuditRunTest.damageToTheNewestBlocksIsNotTheEndOfTheHistory`: a flipped bit, a spoilt header and a lost file, with and without an index entry.
+
+**Cost.** None.

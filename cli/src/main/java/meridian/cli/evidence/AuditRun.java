@@ -74,6 +74,9 @@ final class AuditRun {
                         ledger.batchCount(),
                         ledger.commit().stateRoot());
         auditTo(last);
+        if (store.log().hasLostBlocksAbove(last)) {
+            throw new CommandFailure("height " + (last + 1) + " is damaged, so the audit ends there");
+        }
         if (sound == 0) throw new CommandFailure("no stored certificate vouches for the newest heights");
         if (sound < last) Terminal.note("No stored certificate vouches for the heights above " + sound);
         return verdict;

@@ -32,6 +32,7 @@ public final class BlockLog implements BlockReader {
     private final BlockIndex index;
     private final long endAtOpening;
     private long damageCount;
+    private long highestLost;
     private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
@@ -129,6 +130,11 @@ public final class BlockLog implements BlockReader {
     /// How often a read has met damage since the start.
     public synchronized long damageCount() {
         return damageCount;
+    }
+
+    /// Whether damage has taken blocks above this height, so that the log's end is not where it was written to.
+    public synchronized boolean hasLostBlocksAbove(long height) {
+        return highestLost > height;
     }
 
     /// About how many bytes these heights take, counted no further than `enough`.
@@ -252,14 +258,31 @@ public final class BlockLog implements BlockReader {
             else doubted.add(extent.heights());
         }
         for (Shelf shelf : Shelf.values()) scanUnindexed(shelf);
-        if (doubted.isEmpty()) return;
         for (HeightRange heights : HeightRange.union(doubted.stream()))
             heights.without(index.ranges()).forEach(this::noteDamage);
-        index.saveAnew(List.of());
+        if (!doubted.isEmpty()) index.saveAnew(List.of());
+        checkTail();
+    }
+
+    /// Damage elsewhere shows as a gap between heights. After the newest block, only the bytes show it.
+    private void checkTail() {
+        RecordLog log = logOf(Shelf.LIVE);
+        List<Extent> known = index.extentsBefore(Shelf.LIVE, Long.MAX_VALUE);
+        try {
+            log.replay(known.isEmpty() ? log.start() : known.getLast().endPosition(), (_, _) -> {});
+        } catch (DamagedLogException _) {
+            long last = known.isEmpty() ? 0 : known.getLast().lastHeight();
+            if (highestLost <= last) {
+                LOG.log(ERROR, "the blocks after {0,number,#} are damaged on disk", last);
+                damageCount++;
+            }
+            highestLost = Math.max(highestLost, known.isEmpty() ? Long.MAX_VALUE : last + 1);
+        }
     }
 
     private void noteDamage(HeightRange heights) {
         LOG.log(ERROR, "blocks {0,number,#} to {1,number,#} are damaged on disk", heights.first(), heights.last());
+        highestLost = Math.max(highestLost, heights.last());
         damageCount++;
     }
 
