@@ -13,3 +13,5 @@ No segment is deleted, and the old list stays with the data that was set aside.
 
 **Cost.** It fetches the shared part of the history from its peers again. A disk that is emptied by hand, or lost, between the
 fork and the ceremony has no such file.
+
+**Replaced.** Emptying the list lost the shared history too. Segments are now [checked against the kept chain](bug-abandoned-segments.md).

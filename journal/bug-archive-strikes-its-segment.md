@@ -1,9 +1,16 @@
-# A restored archive strikes its own segment from its list
+# A restored archive struck its own segment from its list
 
-**Found by.** A model-run test of the fixes to storage. It is open, and has no test yet.
+**Found by** a model-run test of the fixes to storage.
 
 **How it showed.** Three archives were restored from a pruning node's backup, whose sealed segment partly overlapped one in each store. Each rewrote its signed list without its own segment, and no node then had heights 1 to 778. The objects were still in the stores.
 
-**Cause.** `StoredCatalogue.givesWay` prefers a rival that covers only a part of the listed segment.
+**Cause.** The list in the store was a copy of the catalogue, whose entries never overlap. So whatever a data folder lacked or could not enter was struck out, though a data folder may be old or another node's.
 
-**To try.** Keep a listed segment unless its rivals cover all its heights. An archive that starts with an empty data folder is not affected.
+**Fix.** The list only grows: each write joins the catalogue to what is listed. `Reclaimer` then has the catalogue hold every listed height. Where a listed segment overlaps a sound entry, its other
+heights are copied into a new segment. It looks again after any damage, so a listed segment also stands in for an entry that turns out to be missing.
+
+**Test.** `PledgedBlocksTest.aSegmentThatOverlapsOnlyAPartOfAStoredOneCostsNoHeight`.
+
+**Cost.** The store keeps up to two more segments for each such restore, and the list keeps about 150 bytes for each segment that was ever replaced.
+
+**Rejected.** Letting the listed segment displace its rivals, which loses their other heights. Overlapping entries, since sealing, repair and the inventory all rest on there being none.

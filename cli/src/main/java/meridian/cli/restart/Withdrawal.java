@@ -24,7 +24,6 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
-import meridian.replica.archive.Disowning;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
 import meridian.transport.process.DurableFiles;
@@ -129,7 +128,6 @@ final class Withdrawal {
         for (Entry node : bank.nodes()) {
             setAside(cluster.dataOf(node), suffix);
             SecretFiles.createFolder(cluster.dataOf(node));
-            DurableFiles.replace(cluster.dataOf(node).resolve(Disowning.FILE), new byte[0]);
         }
         for (Entry gateway : bank.gateways()) setAside(dataOf(gateway, bank), suffix);
         forget(bank);

@@ -142,20 +142,8 @@ final class Catalogue implements SealedHeights {
         return true;
     }
 
-    /// Puts one entry in place of those that overlap it, unless another loop has changed them first.
-    synchronized boolean displace(List<Entry> rivals, Entry entry) {
-        long page = pageOf(entry.segment().first()).first();
-        if (!overlapping(entry).equals(rivals)) return false;
-        var entries = new ArrayList<>(entriesOf(page));
-        int index = entries.indexOf(rivals.getFirst());
-        entries.removeAll(rivals);
-        entries.add(index, entry);
-        save(page, entries);
-        return true;
-    }
-
-    List<Entry> overlapping(Entry entry) {
-        HeightRange heights = entry.segment().heights();
+    /// The heights must lie in one page.
+    List<Entry> overlapping(HeightRange heights) {
         return entriesOf(pageOf(heights.first()).first()).stream()
                 .filter(held -> held.segment().heights().overlaps(heights))
                 .toList();

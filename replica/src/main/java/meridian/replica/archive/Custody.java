@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.Optional;
 import meridian.protocol.port.ObjectStoreException;
+import meridian.protocol.proof.EpochChain;
 import org.jspecify.annotations.Nullable;
 
 /// Looks after segments once they are sealed: moves them to the object store, and scans them for damage. Each step
@@ -14,16 +15,18 @@ final class Custody {
     private final Segments segments;
     private final Catalogue catalogue;
     private final @Nullable StoredCatalogue copy;
+    private final @Nullable Reclaimer reclaimer;
     private final DamageScan scan;
     private final @Nullable Inventory inventory;
     private final StoreHealth writes;
     private final StoreHealth scans;
 
-    /// @param copy null if the node has no store
+    /// @param copy null if the node has no store, as `reclaimer` is
     /// @param inventory null if it pledges nothing
     Custody(
             Segments segments,
             @Nullable StoredCatalogue copy,
+            @Nullable Reclaimer reclaimer,
             @Nullable Inventory inventory,
             DamageScan scan,
             StoreHealth writes,
@@ -31,6 +34,7 @@ final class Custody {
         this.segments = segments;
         this.catalogue = segments.catalogue();
         this.copy = copy;
+        this.reclaimer = reclaimer;
         this.scan = scan;
         this.inventory = inventory;
         this.writes = writes;
@@ -43,15 +47,19 @@ final class Custody {
     }
 
     /// Says whether there was anything to do. A store that is full can still be scanned, so each fails by itself.
-    boolean step(long nowNanos) {
-        boolean wrote = attempt(writes, this::write);
+    ///
+    /// @param prunedHeight the node needs no blocks up to this one
+    boolean step(EpochChain epochs, long prunedHeight, long nowNanos) {
+        boolean wrote = attempt(writes, () -> {
+            if (reclaimer != null) reclaimer.step(epochs, prunedHeight, nowNanos);
+            return write();
+        });
         boolean scanned = attempt(scans, () -> (inventory != null && inventory.step()) || scan.step(nowNanos));
         return wrote || scanned;
     }
 
     private boolean write() throws ObjectStoreException {
         if (copy == null) return false;
-        copy.merge();
         Optional<Entry> waiting = catalogue.next(0, page -> page.waitingCount() > 0, Entry::awaitsUpload);
         if (waiting.isPresent()) {
             segments.upload(waiting.get());

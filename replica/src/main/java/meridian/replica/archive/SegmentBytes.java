@@ -4,6 +4,7 @@ import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Reader;
 import meridian.replica.archive.FrameTable.Part;
+import meridian.replica.packing.PackedBlocks;
 import org.jspecify.annotations.Nullable;
 
 /// One copy of a segment, of which nothing is believed before it matches its hash.
@@ -25,6 +26,13 @@ interface SegmentBytes<E extends Exception> {
     /// Null if it is damaged.
     default byte @Nullable [] part(Part part) throws E {
         return checked(part.offset(), part.bytes(), part.hash());
+    }
+
+    /// The blocks of the frame that has this height, or none if that is damaged.
+    default List<byte[]> frameAround(SealedSegment segment, long height) throws E {
+        FrameTable table = table(segment);
+        byte[] packed = table == null ? null : part(table.from(height).getFirst());
+        return packed == null ? List.of() : PackedBlocks.unpack(packed);
     }
 
     /// Reads all of it, and unpacks nothing.

@@ -15,6 +15,8 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.replica.port.Disk;
+import meridian.replica.storage.HeightRange;
+import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// The sealed segments' files and objects, kept in step with the [Catalogue]. Any thread. Its lock joins each
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// with an old disk overwrites nothing.
 final class Segments {
     private static final String DRAFT = "writing";
+    private static final String COPY = "copying";
     private static final String SUFFIX = ".seg";
     private static final int HASH_DIGITS = 16;
 
@@ -89,18 +92,42 @@ final class Segments {
 
     /// Starts a segment, in place of any that was left unfinished.
     SegmentWriter begin(long first) {
-        folder.delete(DRAFT);
-        return new SegmentWriter(folder.open(DRAFT), first);
+        return begin(DRAFT, first);
+    }
+
+    private SegmentWriter begin(String draft, long first) {
+        folder.delete(draft);
+        return new SegmentWriter(folder.open(draft), first);
+    }
+
+    /// Makes a segment of some heights of another, if those can be read and are free. Confined to one loop.
+    void copy(Entry source, HeightRange heights) throws ObjectStoreException {
+        try (SegmentWriter writer = begin(COPY, heights.first())) {
+            while (writer.nextHeight() <= heights.last()) {
+                List<byte[]> records = bytesOf(source).frameAround(source.segment(), writer.nextHeight()).stream()
+                        .filter(record -> heights.contains(StoredBlock.heightIn(record)))
+                        .toList();
+                if (records.isEmpty() || StoredBlock.heightIn(records.getFirst()) != writer.nextHeight()) return;
+                writer.add(records);
+            }
+            keep(COPY, writer.finish());
+        } finally {
+            folder.delete(COPY);
+        }
     }
 
     /// Reads a finished segment back, and enters it unless its heights have been taken meanwhile.
     boolean keep(SealedSegment segment) {
-        return inFile(DRAFT).isIntact(segment) && enter(segment);
+        return keep(DRAFT, segment);
     }
 
-    private synchronized boolean enter(SealedSegment segment) {
+    private boolean keep(String draft, SealedSegment segment) {
+        return inFile(draft).isIntact(segment) && enter(draft, segment);
+    }
+
+    private synchronized boolean enter(String draft, SealedSegment segment) {
         if (catalogue.find(segment.first()).isPresent()) return false;
-        folder.rename(DRAFT, fileOf(segment.first()));
+        folder.rename(draft, fileOf(segment.first()));
         folder.sync();
         long page = Catalogue.pageOf(segment.first()).first();
         boolean isEntered = catalogue.add(page, List.of(Entry.local(segment))) > 0;

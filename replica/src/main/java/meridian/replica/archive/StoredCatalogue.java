@@ -1,17 +1,18 @@
 package meridian.replica.archive;
 
-import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.ByteArrayInputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signable;
@@ -23,11 +24,13 @@ import meridian.protocol.port.ObjectStoreException;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
-import meridian.replica.storage.HeightRange;
 
-/// The copy of the [Catalogue] that a node keeps in the object store, signed with its identity key. A node that has
-/// lost its disk gets all its stored segments back from it without reading one, and the store can slip in none of
-/// its own. Confined to one loop.
+/// The list of its stored segments that a node keeps in the object store, signed with its identity key. A node that
+/// has lost its disk gets them back from it, and the store can slip in none of its own.
+///
+/// The list only grows. A data folder may be old, another node's or empty, so what its [Catalogue] lacks is no reason
+/// to forget a segment. Listed segments may therefore overlap, and [Reclaimer] chooses among them. Confined to one
+/// loop.
 final class StoredCatalogue {
     private static final System.Logger LOG = System.getLogger(StoredCatalogue.class.getName());
     private static final int VERSION = 1;
@@ -49,9 +52,6 @@ final class StoredCatalogue {
         }
     }
 
-    private final Segments segments;
-    private final Inventory inventory;
-    private final Disowning disowning;
     private final Catalogue catalogue;
     private final ObjectStore store;
     private final String folder;
@@ -60,77 +60,46 @@ final class StoredCatalogue {
     /// Each life writes every page once, which repairs the copy and follows a change of the key.
     private final Set<Long> written = new HashSet<>();
 
-    /// Of each page's copy as it was last merged or written.
+    /// Of each page's copy as it was last read or written.
     private final Map<Long, Hash> known = new HashMap<>();
 
-    private long mergedAtDamage = -1;
+    /// What only the copy lists of the pages that were written. It outlasts a store that lies for a moment.
+    private final Map<Long, List<SealedSegment>> surplus = new HashMap<>();
 
-    StoredCatalogue(
-            Segments segments,
-            Inventory inventory,
-            Disowning disowning,
-            ObjectStore store,
-            String node,
-            SigningDomain domain,
-            Signer identity) {
-        this.segments = segments;
-        this.inventory = inventory;
-        this.disowning = disowning;
+    private long surprises;
+
+    StoredCatalogue(Segments segments, ObjectStore store, Upkeep.Owner owner) {
         this.catalogue = segments.catalogue();
         this.store = store;
-        this.folder = segments.ledgerFolder() + "/pages/" + node;
-        this.domain = domain;
-        this.identity = identity;
+        this.folder = segments.ledgerFolder() + "/pages/" + owner.name();
+        this.domain = owner.domain();
+        this.identity = owner.identity();
     }
 
-    /// Takes over what only the copy lists. It does nothing unless the node has started or lost a page since.
-    void merge() throws ObjectStoreException {
-        long damage = catalogue.damagedPages();
-        if (mergedAtDamage == damage) return;
-        known.clear();
-        boolean disowns = disowning.isDue();
+    /// The pages that may have a copy.
+    NavigableSet<Long> pages() throws ObjectStoreException {
+        var pages = new TreeSet<>(known.keySet());
         for (String name : store.list(folder)) {
             if (!name.startsWith(folder + "/")) continue;
             String digits = name.substring(folder.length() + 1);
-            if (!digits.matches("[0-7][0-9a-f]{15}")) continue;
-            long first = HexFormat.fromHexDigitsToLong(digits);
-            var whole =
-                    new HeightRange(Math.max(1, first), Catalogue.pageOf(first).last());
-            if (disowns) put(new Page(first, List.of()));
-            else if (!catalogue.summaryOf(first).covers(whole)) merge(first);
+            if (digits.matches("[0-7][0-9a-f]{15}")) pages.add(HexFormat.fromHexDigitsToLong(digits));
         }
-        if (disowns) disowning.done();
-        mergedAtDamage = damage;
+        return pages;
     }
 
-    private void merge(long first) throws ObjectStoreException {
-        byte[] bytes = store.get(nameOf(first), 0, Limits.MESSAGE_BYTES);
-        if (bytes == null || FrameTable.hashOf(bytes).equals(known.get(first))) return;
-        var free = new ArrayList<Entry>();
-        int added = 0;
-        for (SealedSegment segment : listedIn(first, bytes)) {
-            Entry listed = Entry.stored(segment);
-            List<Entry> rivals = catalogue.overlapping(listed);
-            if (!rivals.isEmpty() && !givesWay(rivals, listed)) continue;
-            inventory.doubtFrom(segment.first());
-            if (rivals.isEmpty()) free.add(listed);
-            else if (catalogue.displace(rivals, listed)) added++;
-        }
-        added += catalogue.add(first, free);
-        if (added > 0) LOG.log(INFO, "found {0,number,#} sealed segments in the object store", added);
-        known.put(first, FrameTable.hashOf(bytes));
+    List<SealedSegment> listedIn(long page) throws ObjectStoreException {
+        byte[] bytes = store.get(nameOf(page), 0, Limits.MESSAGE_BYTES);
+        if (bytes != null) known.put(page, FrameTable.hashOf(bytes));
+        return joined(bytes == null ? List.of() : signedIn(page, bytes), surplus.getOrDefault(page, List.of()));
     }
 
-    /// Entries whose segments are not there, as those of an old or another node's disk may not be, must not push one
-    /// that is there out of the list.
-    private boolean givesWay(List<Entry> rivals, Entry listed) throws ObjectStoreException {
-        for (Entry rival : rivals) {
-            if (rival.withDamage(false).equals(listed) || (!rival.isDamaged() && segments.isThere(rival))) return false;
-        }
-        return segments.isThere(listed);
+    /// How often a write has met segments that nobody had read of: a listing may have left their page out, or the
+    /// store may be another than at the start.
+    long surprises() {
+        return surprises;
     }
 
-    private List<SealedSegment> listedIn(long first, byte[] bytes) {
+    private List<SealedSegment> signedIn(long first, byte[] bytes) {
         try {
             var in = new Reader(bytes);
             Page page = Page.read(in);
@@ -158,17 +127,39 @@ final class StoredCatalogue {
         return false;
     }
 
-    private void write(long first) throws ObjectStoreException {
-        // A listing may have left the copy out, or the store may be another than at the start.
-        merge(first);
-        List<SealedSegment> stored = catalogue.entriesOf(first).stream()
+    /// Takes entries out of the catalogue, once the list is sure to have those that are stored.
+    void withdraw(long page, Set<Entry> entries) throws ObjectStoreException {
+        if (entries.isEmpty()) return;
+        List<SealedSegment> listed = write(page);
+        catalogue.remove(page, entries::contains);
+        noteSurplus(page, listed);
+    }
+
+    private List<SealedSegment> write(long first) throws ObjectStoreException {
+        Hash seen = known.get(first);
+        List<SealedSegment> stored = storedIn(first);
+        List<SealedSegment> listed = joined(stored, listedIn(first));
+        if (listed.size() > stored.size() && (seen == null || !seen.equals(known.get(first)))) surprises++;
+        noteSurplus(first, listed);
+        put(new Page(first, listed));
+        written.add(first);
+        return listed;
+    }
+
+    private void noteSurplus(long page, List<SealedSegment> listed) {
+        Set<SealedSegment> stored = Set.copyOf(storedIn(page));
+        surplus.put(page, listed.stream().filter(one -> !stored.contains(one)).toList());
+    }
+
+    private List<SealedSegment> storedIn(long page) {
+        return catalogue.entriesOf(page).stream()
                 .filter(Entry::isStored)
                 .map(Entry::segment)
                 .toList();
-        // The copy must not be replaced by a page that has just lost its entries.
-        if (mergedAtDamage != catalogue.damagedPages()) return;
-        put(new Page(first, stored));
-        written.add(first);
+    }
+
+    private static List<SealedSegment> joined(List<SealedSegment> some, List<SealedSegment> more) {
+        return Stream.concat(some.stream(), more.stream()).distinct().toList();
     }
 
     private void put(Page page) throws ObjectStoreException {

@@ -6,6 +6,8 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.ObjectStore;
+import meridian.protocol.proof.EpochChain;
+import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.BlockStore;
@@ -41,7 +43,6 @@ public final class Upkeep {
     private final BlockLog log;
     private final Loop clock;
     private final StorageSettings settings;
-    private final Owner owner;
     private final long scanBytesPerSecond;
     private final Sealer sealer;
     private final Chore sealing;
@@ -49,11 +50,14 @@ public final class Upkeep {
     private final StoreHealth writes;
     private final StoreHealth scans;
     private final Inventory inventory;
+    private final @Nullable StoredCatalogue list;
+    private final @Nullable Reclaimer reclaimer;
     private final Growth growth = new Growth();
     /// Belongs to the loop that keeps.
     private @Nullable Custody custody;
 
     private volatile Terms terms = new Terms(0, 0, true, false, false);
+    private volatile EpochChain epochs;
     private volatile boolean hasBacklog;
     private volatile boolean hasAskedTheStore;
     private volatile boolean countsWhatTheStoreHad;
@@ -75,23 +79,29 @@ public final class Upkeep {
         this.log = store.log();
         this.clock = store.loop();
         this.settings = settings;
-        this.owner = owner;
         this.scanBytesPerSecond = scanBytesPerSecond;
         this.sealer = new Sealer(log, segments, settings);
         this.sealing = new Chore(() -> new DiskLoop(platform, "sealing"), this::seal, this::rests);
         this.keeping = new Chore(() -> new DiskLoop(platform, "custody"), this::keep, () -> 0);
         this.writes = new StoreHealth(clock::nanoTime);
         this.scans = new StoreHealth(clock::nanoTime);
-        this.inventory = new Inventory(segments, platform.disk().folder("sealed-index"));
+        Disk index = platform.disk().folder("sealed-index");
+        this.inventory = new Inventory(segments, index);
+        ObjectStore objects = segments.store();
+        this.list = objects == null ? null : new StoredCatalogue(segments, objects, owner);
+        this.reclaimer = list == null ? null : new Reclaimer(segments, list, inventory, log, index);
+        this.epochs = store.epochs();
     }
 
     /// Also refreshes the holdings.
     public void tick(Terms now) {
         terms = now;
+        epochs = store.epochs();
+        boolean isChecked = reclaimer == null || !now.seals || reclaimer.hasChecked(epochs);
         Summary sealed = segments.catalogue().total();
         log.prune(
                 heights -> heights.last() <= now.prunedHeight
-                        || (heights.last() <= now.snapshotHeight && sealed.covers(heights)),
+                        || (isChecked && heights.last() <= now.snapshotHeight && sealed.covers(heights)),
                 settings.tailBytes());
         if (now.seals) {
             sealing.wake();
@@ -103,7 +113,7 @@ public final class Upkeep {
         store.publish();
         countsWhatTheStoreHad = hadAsked;
         boolean isOutOfReach = sealed.storedBytes() > 0 && scans.failure() != null;
-        long seen = isOutOfReach ? 0 : Math.min(seenBefore, inventory.seenHeight());
+        long seen = isOutOfReach || !isChecked ? 0 : Math.min(seenBefore, inventory.seenHeight());
         pledgeableHeight = Math.min(store.holdings().completeHeight(), seen);
     }
 
@@ -117,6 +127,12 @@ public final class Upkeep {
     /// sealing is behind, when they would only fill the disk. Any thread.
     public boolean hasRoomForOldBlocks() {
         return (segments.store() == null || !terms.seals || countsWhatTheStoreHad) && !hasBacklog;
+    }
+
+    /// Whether missing blocks are best fetched from the top down, since stored ones count as soon as they join those.
+    /// Any thread.
+    public boolean awaitsBlocksAbove() {
+        return reclaimer != null && reclaimer.awaitsBlocksAbove();
     }
 
     /// Any thread.
@@ -145,26 +161,17 @@ public final class Upkeep {
 
     private boolean keep() {
         if (custody == null) {
-            ObjectStore objects = segments.store();
             custody = new Custody(
                     segments,
-                    objects == null
-                            ? null
-                            : new StoredCatalogue(
-                                    segments,
-                                    inventory,
-                                    new Disowning(platform.disk()),
-                                    objects,
-                                    owner.name,
-                                    owner.domain,
-                                    owner.identity),
+                    list,
+                    reclaimer,
                     settings.retention() == StorageSettings.Retention.ARCHIVE ? inventory : null,
                     new DamageScan(
                             segments, platform.disk().folder("sealed-index"), scanBytesPerSecond, clock.nanoTime()),
                     writes,
                     scans);
         }
-        boolean worked = custody.step(clock.nanoTime());
+        boolean worked = custody.step(epochs, terms.prunedHeight, clock.nanoTime());
         archive.reads().follow(scans);
         hasAskedTheStore = true;
         return worked;

@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.NoBlocks;
@@ -37,7 +36,7 @@ final class Backfill {
     private final Loop loop;
     private final BlockStore store;
     private final RunVerifier verifier;
-    private final LongSupplier lowestWanted;
+    private final Keeper keeper;
     private final BooleanSupplier mayRun;
     private final Shunned shunned;
     private @Nullable Request request;
@@ -48,13 +47,12 @@ final class Backfill {
     /// This node's own COMMITs on blocks that the log lacks: at most one for each state transfer. On the storage loop.
     private final Set<Commit> signed = new LinkedHashSet<>();
 
-    /// @param lowestWanted the height below which this node needs no blocks
-    Backfill(Context context, Loop loop, LongSupplier lowestWanted, BooleanSupplier mayRun) {
+    Backfill(Context context, Loop loop, Keeper keeper, BooleanSupplier mayRun) {
         this.context = context;
         this.loop = loop;
         this.store = context.follower().blocks();
         this.verifier = new RunVerifier(context);
-        this.lowestWanted = lowestWanted;
+        this.keeper = keeper;
         this.mayRun = mayRun;
         this.shunned = new Shunned(loop, context.patienceNanos());
     }
@@ -62,7 +60,7 @@ final class Backfill {
     /// The wanted heights that are missing below the newest stored block. Any thread.
     List<HeightRange> gaps() {
         var gaps = new ArrayList<HeightRange>();
-        long next = lowestWanted.getAsLong();
+        long next = keeper.lowestWanted();
         for (HeightRange held : store.holdings().ranges()) {
             if (held.first() > next) gaps.add(new HeightRange(next, held.first() - 1));
             next = Math.max(next, held.last() + 1);
@@ -82,7 +80,7 @@ final class Backfill {
         for (Commit own : signed) {
             context.follower().withChain(own.height(), chain -> {
                 StoredBlock held = chain.block(own.height()).orElse(null);
-                if (held == null && own.height() >= lowestWanted.getAsLong()) return;
+                if (held == null && own.height() >= keeper.lowestWanted()) return;
                 if (held != null
                         && held.commit().epoch() == own.epoch()
                         && !context.follower().epochs().wasRestartedSince(own.epoch())
@@ -126,7 +124,10 @@ final class Backfill {
     }
 
     void onDeclined(Peer.Node from, NoBlocks message) {
-        if (answers(from, message.first())) fail();
+        if (!answers(from, message.first())) return;
+        // The peer may have only the upper end of the page, and one block can be enough to join the stored ones.
+        if (keeper.awaitsBlocksAbove()) pageHeights = Math.max(1, pageHeights / 2);
+        fail();
     }
 
     /// A true answer that is late or small keeps no peer in its place, or it could draw the work out for ever.
@@ -165,10 +166,21 @@ final class Backfill {
                 .filter(peer -> tree.mayVote(peer) && !shunned.contains(peer))
                 .toList();
         if (keepers.isEmpty()) return;
-        HeightRange gap = gaps.get(Math.floorMod(failures / keepers.size(), gaps.size()));
+        HeightRange page = pageOf(gaps, failures / keepers.size());
         Peer.Node peer = keepers.get(Math.floorMod(failures, keepers.size()));
-        long last = Math.min(gap.last(), gap.first() + pageHeights - 1);
-        request = new Request(peer, gap.first(), last, loop.nanoTime());
-        context.send(peer, new WantBlocks(context.epoch(), gap.first(), last));
+        request = new Request(peer, page.first(), page.last(), loop.nanoTime());
+        context.send(peer, new WantBlocks(context.epoch(), page.first(), page.last()));
+    }
+
+    /// From the bottom of a gap. While stored segments wait for the blocks above them, every second round of the
+    /// peers begins at the top.
+    private HeightRange pageOf(List<HeightRange> gaps, int round) {
+        boolean waits = keeper.awaitsBlocksAbove();
+        if (waits && round % 2 == 0) {
+            HeightRange gap = gaps.reversed().get(Math.floorMod(round / 2, gaps.size()));
+            return new HeightRange(Math.max(gap.first(), gap.last() - pageHeights + 1), gap.last());
+        }
+        HeightRange gap = gaps.get(Math.floorMod(waits ? round / 2 : round, gaps.size()));
+        return new HeightRange(gap.first(), Math.min(gap.last(), gap.first() + pageHeights - 1));
     }
 }

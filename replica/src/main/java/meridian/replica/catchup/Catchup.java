@@ -103,10 +103,7 @@ public final class Catchup implements Part {
         participation = new Participation(context, loop, fetcher, voting);
         keeper = new Keeper(context, identity);
         backfill = new Backfill(
-                context,
-                loop,
-                keeper::lowestWanted,
-                () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
+                context, loop, keeper, () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
         lineage = new Lineage(context);
         traceServer = new TraceServer(context);
         transfer = new StateTransfer(context, fetcher, lineage, voting);

@@ -144,6 +144,12 @@ final class Keeper {
     }
 
     /// Any thread.
+    boolean awaitsBlocksAbove() {
+        Upkeep started = upkeep;
+        return started != null && started.awaitsBlocksAbove();
+    }
+
+    /// Any thread.
     ArchiveStatus status() {
         Upkeep started = upkeep;
         return started == null ? ArchiveStatus.UNKNOWN : started.status();

@@ -4,7 +4,6 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.List;
 import meridian.protocol.proof.EpochChain;
-import meridian.replica.archive.Disowning;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
@@ -55,7 +54,6 @@ public final class Departure {
             LOG.log(WARNING, "a restart ceremony has voided blocks of this node, so it sets its ledger aside");
             // Once overruled handovers are gone, nothing else would show that their blocks are void.
             mark(PENDING + epoch);
-            mark(Disowning.FILE);
             store.learn(epochs);
             mark(DONE + epoch);
             platform.stop(CAUSE);

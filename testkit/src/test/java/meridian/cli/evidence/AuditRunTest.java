@@ -69,9 +69,7 @@ class AuditRunTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "FLIPPED_BIT,false", "SPOILT_HEADER,false", "LOST_FILE,false",
-        "FLIPPED_BIT,true", "SPOILT_HEADER,true"
+    @CsvSource({"FLIPPED_BIT,false", "SPOILT_HEADER,false", "LOST_FILE,false", "FLIPPED_BIT,true", "SPOILT_HEADER,true"
     })
     void damageToTheNewestBlocksIsNotTheEndOfTheHistory(Harm harm, boolean isIndexed) {
         store(bench.openings(), true);
@@ -83,7 +81,10 @@ class AuditRunTest {
         assertTrue(audit(atGenesis(), null).startsWith("Heights 1 to 21 are sound"));
 
         if (harm == Harm.LOST_FILE) blocks.delete(newest);
-        else flip(blocks.open(newest), harm == Harm.SPOILT_HEADER ? 0 : blocks.open(newest).size() - 9);
+        else
+            flip(
+                    blocks.open(newest),
+                    harm == Harm.SPOILT_HEADER ? 0 : blocks.open(newest).size() - 9);
 
         for (int start = 0; start < 2; start++) {
             rig = new ArchiveRig(bench.genesis(), disk, null);

@@ -69,8 +69,9 @@ class AbandonedBranchTest {
         branches.assertFollows(absent);
     }
 
-    @Test
-    void anArchiveDoesNotTakeTheAbandonedBranchBackFromItsObjectStore() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anArchiveDoesNotTakeTheAbandonedBranchBackFromItsObjectStore(boolean hasLostItsDisk) {
         var bucket = new SimBucket(other.newDice());
         SimNode twin = other.node(branches.standby(0).name());
         twin.useBucket(bucket);
@@ -82,6 +83,7 @@ class AbandonedBranchTest {
         advance(kept, 80);
         branches.holdCeremony();
         SimNode archive = branches.carryOver(0);
+        if (hasLostItsDisk) archive.wipe();
         var carried = new SimBucket(kept.newDice());
         carried.objects().putAll(bucket.objects());
         archive.useBucket(carried);
@@ -101,6 +103,32 @@ class AbandonedBranchTest {
         assertEquals(kept.chain().commitAt(30).block(), read.join());
         archive.restart();
         branches.assertFollows(archive);
+    }
+
+    @Test
+    void anEmptiedArchiveOfTheKeptBranchGetsItsOldBlocksFromItsStoreAndNotFromPeers() {
+        var bucket = new SimBucket(kept.newDice());
+        SimNode archive = branches.standby(0);
+        archive.useBucket(bucket);
+        archive.restart();
+        kept.startTraffic(15);
+        kept.await(
+                "a list in the store",
+                () -> bucket.objects().keySet().stream().anyMatch(name -> name.contains("/pages/")));
+        branches.holdCeremony();
+        archive.wipe();
+        advance(kept, 300);
+        archive.loseOpeningBalances();
+        kept.network()
+                .alter(sent -> List.of(
+                        sent.isTo(archive) && sent.message() instanceof Blocks blocks && blocks.first() < 5
+                                ? new FollowMessage.NoBlocks(blocks.first(), false)
+                                : sent.message()));
+
+        archive.start();
+
+        branches.assertFollows(archive);
+        Stories.awaitWholeChain(kept, archive);
     }
 
     @ParameterizedTest

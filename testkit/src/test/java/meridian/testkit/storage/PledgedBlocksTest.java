@@ -17,6 +17,8 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.storage.SealingTest.Released;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// An archive pledges only what it has seen, whatever its catalogue or its store's list says.
 class PledgedBlocksTest {
@@ -106,6 +108,22 @@ class PledgedBlocksTest {
         assertFalse(Archive.adopt(node.volume().disk(), store, node.genesis().hash()));
         assertTrue(Archive.adopt(foreign.disk(), store, node.genesis().hash()));
         assertTrue(open(foreign, store).store.holdings().ranges().getFirst().first() > 1);
+    }
+
+    /// The backup is a pruning node's, whose segments are cut at other heights.
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 4000, 9000, 14000})
+    void aSegmentThatOverlapsOnlyAPartOfAStoredOneCostsNoHeight(int logSegmentBytes) {
+        Volume restored = new Volume(dice.fork());
+        open(node.volume(), store).run(4);
+        long own = takenBackAfterAWipe();
+        var pruner = new ArchiveRig(node.genesis(), restored.disk(), null, ArchiveRig.IDENTITY, logSegmentBytes);
+        node.records().stream().skip(3).forEach(pruner.store.log()::append);
+        pruner.store.log().sync();
+        assertTrue(pruner.run(4).upkeep.status().sealedBytes() > 0);
+
+        open(restored, store).run(4).assertHolds(node.records());
+        assertTrue(takenBackAfterAWipe() >= own);
     }
 
     /// The same blocks, cut into other segments that lie in another store.
