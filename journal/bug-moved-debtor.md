@@ -7,16 +7,24 @@ paid it again at the new bank. When a creditor moved, `submit` showed the new ac
 
 **Cause.** Ids belong to banks, and both the paying bank and the printed accounts came from today's directory.
 
-**Fix.** A gateway looks a foreign debtor's id up before it answers 403. It returns the stored accounts where they
-differ. `submit` first asks each bank of its folder about every transaction whose agent the genesis does not fix, and
-leaves it to the bank that has it. It sends nothing while one is silent. That answer had come from the gateway's index
-alone, which lags at a spare, so it is now given only once the index covers a confirmed head.
+**Fix.** Only the first bank that a debtor's agent stood for pays or rejects its transactions. Every process that reads
+the directory keeps each agent's banks in `directory-history.csv`, so nobody has to declare a move. After one, the former
+bank answers from its ids and pays nothing new, and every other bank says `PDNG`. A new payment gives the new bank's name
+in `DbtrAgt`, which no directory has ever mapped to the former bank. No bank rejects what may be another's, so an unknown
+debtor's agent is `PDNG` too. A gateway returns the stored accounts where they differ, and `submit` prints those.
 
-**Test.** `HeldIdsTest` and `IsoApiTest`.
+**Test.** `MovedDebtorsTest`, `AgentHistoryTest`, `HeldIdsTest`, and three tests of `IsoApiTest`.
 
-**Cost.** For such agents, one pass over the file for each bank of the folder. A folder of one bank asks only about
-other banks' rows.
+**Cost.** An agent that moves must add its new bank's name to its messages, until the operators drop the former row. A
+wrong row that was loaded counts as a former bank. A directory with new agents is refused if the history cannot be written.
 
-**Still open.** A settled message that is taken to the new bank's own gateway is paid again, since that bank may not
-read the old one's ids. We first argued that only a ledger-wide index of ids could stop that. An independent check
-showed otherwise: the directory could record the former bank, and older messages could be held as `PDNG`.
+**Failed.** `submit` first asked every bank of its folder, and paid at the new one if none had the transaction. That gave
+four more bugs, since a read cannot show that an id will stay unused, and did nothing for the new bank's own gateway.
+
+**Not chosen.** Paying at the new bank whatever is dated after the move. A resend may have a new `CreDtTm`, a settlement
+date is optional, and banks reload at different times. Having the former bank give up each id first needs both banks'
+tokens for every later payment.
+
+**Still open.** A bank whose directory never listed the agent at its former bank, and that was not given the history,
+pays again (`KnownGatewayGapsTest`). All that it can see is as if the agent were new. A register of agents on the ledger
+would close that, at the price of a new version of the rules.

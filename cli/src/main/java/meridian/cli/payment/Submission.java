@@ -69,11 +69,6 @@ final class Submission {
         finishWhile(_ -> true);
     }
 
-    /// Leaves every row pending, an invalid one too, since it is not known what an earlier run made of it.
-    void giveUp() {
-        for (; finishedRows < transfers.size(); finishedRows++) finished.accept(NOT_SENT, finishedRows);
-    }
-
     /// Finishes every row, whatever fails along the way, and the early ones while the later ones are being sent.
     /// Only if a row cannot be passed on does it stop sending, and throw.
     void run(Function<String, BankGateway> gateways) throws InterruptedException {

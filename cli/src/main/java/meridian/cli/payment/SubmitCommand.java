@@ -9,20 +9,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.KnownRoster;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.gateway.iso.Document.Unhandled;
+import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +90,7 @@ public final class SubmitCommand implements Subcommand {
             OutputFiles.requireWritable(reportFile);
             xml.keepSalts();
         }
+        if (xml != null) noteMovedDebtor(xml, spellings);
         var table = new TransferTable(transfers, dryRun, certificate);
         var reported = new ArrayList<Answer>();
         var submission = new Submission(transfers, Duration.ofSeconds(timeoutSeconds), (answer, row) -> {
@@ -100,7 +99,7 @@ public final class SubmitCommand implements Subcommand {
         });
         try {
             if (dryRun) submission.rehearse();
-            else send(submission, cluster, xml, spellings);
+            else send(submission, cluster);
             Terminal.out().flush();
         } catch (OutputFailure e) {
             throw dryRun ? e : e.advising("rows may have been paid, so submit the file again for their outcomes");
@@ -118,7 +117,7 @@ public final class SubmitCommand implements Subcommand {
         if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         try (var in = new BufferedInputStream(Files.newInputStream(file))) {
             if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
-            Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster);
+            Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster, dryRun);
             return TransferXml.of(TransferXml.parse(file, in), translator, spellings);
         }
     }
@@ -158,24 +157,20 @@ public final class SubmitCommand implements Subcommand {
                 + messages.getFirst().id() + others;
     }
 
-    private void send(Submission submission, Cluster cluster, @Nullable TransferXml xml, Spellings spellings)
-            throws IOException, InterruptedException {
+    private void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            Function<String, BankGateway> gateways = bank -> new BankGateway(cluster, http, bank, certificate.await());
-            if (xml == null || askEarlierBanks(xml, cluster, spellings, gateways)) submission.run(gateways);
-            else submission.giveUp();
+            submission.run(bank -> new BankGateway(cluster, http, bank, certificate.await()));
         }
     }
 
-    private boolean askEarlierBanks(
-            TransferXml xml, Cluster cluster, Spellings spellings, Function<String, BankGateway> gateways)
-            throws IOException, InterruptedException {
-        var banks = new TreeMap<Integer, String>();
-        for (Entry gateway : cluster.gateways()) {
-            int index = spellings.bankIndex(gateway.bank());
-            if (index >= 0) banks.put(index, gateway.bank());
-        }
-        return new EarlierBanks(xml, cluster.genesis().roster())
-                .ask(banks, gateways, Duration.ofSeconds(timeoutSeconds));
+    private static void noteMovedDebtor(TransferXml xml, Spellings spellings) {
+        xml.payments().stream()
+                .filter(Payment::hasMovedDebtor)
+                .findFirst()
+                .ifPresent(moved -> Terminal.note(
+                        "the debtor %s has moved from %s, which alone answers for its earlier messages; a new payment must also give the new bank's name as the MmbId of its DbtrAgt"
+                                .formatted(
+                                        moved.transaction().debtor().describe(),
+                                        spellings.banks().get(moved.payerBank()))));
     }
 }

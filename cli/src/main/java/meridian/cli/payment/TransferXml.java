@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.csv.Spellings;
@@ -56,9 +55,6 @@ final class TransferXml implements PaymentFile {
     /// For each row, that of its first twin, or else its own.
     private final int[] firstTwins;
 
-    /// For each row, the bank that answers for it, or a negative number.
-    private final int[] banks;
-
     /// The accounts of the rows that an earlier directory had paid from or to others.
     private final Map<Integer, Extras> storedAccounts = new ConcurrentHashMap<>();
 
@@ -69,7 +65,6 @@ final class TransferXml implements PaymentFile {
         this.payments = payments;
         this.spellings = spellings;
         salts = new AtomicReferenceArray<>(payments.size());
-        banks = payments.stream().mapToInt(Payment::payerBank).toArray();
         firstTwins = new int[payments.size()];
         var latest = new HashMap<UUID, Integer>();
         for (int row = 0; row < payments.size(); row++) {
@@ -90,16 +85,12 @@ final class TransferXml implements PaymentFile {
     }
 
     private Instruction instructionFor(int bank, int row) {
-        Payment payment = payments.get(row);
-        Instruction read = payment.instruction();
-        if (banks[row] != bank) return read.atAnotherBank(banks[row] >= 0);
-        return payment.payerBank() == bank ? read : read.asQuestion();
+        Instruction read = payments.get(row).instruction();
+        return bankOf(row) == bank ? read : read.atAnotherBank(bankOf(row) >= 0);
     }
 
-    /// Has this bank answer for a row, since it settled that under an earlier directory. Call it before sending.
-    void leaveTo(int bank, int row) {
-        banks[row] = bank;
-        firstTwins[row] = row;
+    private int bankOf(int row) {
+        return payments.get(row).payerBank();
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
@@ -115,8 +106,9 @@ final class TransferXml implements PaymentFile {
     }
 
     /// Identifiers are looked up in the directory beside the genesis.
-    static Translator translator(Path genesisFile, Genesis genesis, Roster roster) {
-        var directory = Directory.read(genesisFile.resolveSibling(Directory.NAME), roster);
+    static Translator translator(Path genesisFile, Genesis genesis, Roster roster, boolean isDryRun) {
+        Path file = genesisFile.resolveSibling(Directory.NAME);
+        Directory directory = isDryRun ? Directory.preview(file, roster) : Directory.read(file, roster);
         return new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
     }
 
@@ -180,7 +172,7 @@ final class TransferXml implements PaymentFile {
     /// Also for an invalid row: a rejection must be certified, and an earlier run may have paid it.
     @Override
     public @Nullable String bankToAsk(int row) {
-        return banks[row] < 0 ? null : spellings.banks().get(banks[row]);
+        return bankOf(row) < 0 ? null : spellings.banks().get(bankOf(row));
     }
 
     @Override
@@ -191,7 +183,7 @@ final class TransferXml implements PaymentFile {
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         int[] sent = withFirstTwins(rows);
-        List<Answer> answers = post(gateway, banks[rows[0]], sent, turn, wait);
+        List<Answer> answers = post(gateway, bankOf(rows[0]), sent, turn, wait);
         return Arrays.stream(rows)
                 .mapToObj(row -> answers.get(Arrays.binarySearch(sent, row)))
                 .toList();
@@ -199,24 +191,24 @@ final class TransferXml implements PaymentFile {
 
     private List<Answer> post(BankGateway gateway, int bank, int[] rows, Turn turn, Duration wait)
             throws InterruptedException {
-        BankGateway.Body body = body(rows, row -> instructionFor(bank, row));
+        BankGateway.Body body = body(bank, rows);
         return gateway.send(body, turn, wait, outcomes -> {
             var next = Arrays.stream(rows).iterator();
             InstructionJson.readExtras(outcomes, extras -> {
                 int row = next.nextInt();
-                if (banks[row] != bank) return;
+                if (bankOf(row) != bank) return;
                 if (keepsSalts && !extras.salt().isEmpty()) salts.set(row, extras.salt());
                 if (!extras.to().isEmpty()) storedAccounts.put(row, extras);
             });
         });
     }
 
-    BankGateway.Body body(int[] rows, IntFunction<Instruction> instructions) {
+    private BankGateway.Body body(int bank, int[] rows) {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
             for (int row : rows)
-                InstructionJson.write(json, instructions.apply(row), spellings::format, spellings.decimals());
+                InstructionJson.write(json, instructionFor(bank, row), spellings::format, spellings.decimals());
             json.writeEndArray();
         }
         return new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());

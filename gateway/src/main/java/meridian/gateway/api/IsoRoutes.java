@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
@@ -64,7 +63,7 @@ final class IsoRoutes {
         boolean wasProven = call.gateway().hasProvenRoster();
         List<Payment> payments = translate(call, document);
         List<Instruction> instructions = payments.stream()
-                .map(payment -> instructionAt(call.gateway().bank(), payment))
+                .map(payment -> payment.instructionAt(call.gateway().bank()))
                 .toList();
         Function<List<Settlement>, Response> report = settlements -> {
             var body = new ByteArrayOutputStream(1024);
@@ -88,7 +87,7 @@ final class IsoRoutes {
         return settler(call)
                 .settle(foreign, Rejecting.ALL, null, call.await(), call.writeTimeout())
                 .thenCompose(found -> {
-                    if (isAnyHeld(foreign, found)) {
+                    if (found.stream().anyMatch(Settlement::mayBePaid)) {
                         return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
                     }
                     if (found.stream().noneMatch(each -> each.answer().status().isOpen()))
@@ -96,17 +95,6 @@ final class IsoRoutes {
                     throw new UnavailableException(
                             "a debtor is at another bank, and this one cannot tell yet whether it has paid");
                 });
-    }
-
-    /// The debtor may have moved since this bank settled its transaction. A cancel by the bank itself says nothing of
-    /// a payment that was never its own.
-    private static boolean isAnyHeld(List<Instruction> foreign, List<Settlement> found) {
-        return IntStream.range(0, foreign.size()).anyMatch(i -> {
-            Settlement each = found.get(i);
-            boolean isPlainCancel =
-                    each.answer().status() == Status.CANCELLED && each.salt().isEmpty();
-            return foreign.get(i).isHeldBy(each.answer()) && !isPlainCancel;
-        });
     }
 
     /// The caller has its own directory, which it can correct.
@@ -149,12 +137,6 @@ final class IsoRoutes {
                 call.tenant().saltKeys(),
                 System::nanoTime,
                 call.request().thread());
-    }
-
-    /// Another bank's payment may yet apply through that bank's gateway, so this one must not reject it.
-    private static Instruction instructionAt(int bank, Payment payment) {
-        boolean isForeign = payment.payerBank() >= 0 && payment.payerBank() != bank;
-        return isForeign ? payment.instruction().asQuestion() : payment.instruction();
     }
 
     private static List<Payment> translate(Call call, Document document) {

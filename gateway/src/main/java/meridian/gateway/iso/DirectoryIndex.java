@@ -55,8 +55,7 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
     DirectoryRows rows() throws IOException {
         DirectoryRows rows = rowsAtHand();
         if (rows != null) return rows;
-        Path own = file.toAbsolutePath().resolveSibling("");
-        Path folder = Files.isWritable(own) ? own : Files.createDirectories(spareFolder);
+        Path folder = writableFolder(file, spareFolder);
         synchronized (BUILDING) {
             try (var channel = FileChannel.open(folder.resolve(name(".lock")), CREATE, WRITE);
                     var _ = channel.lock()) {
@@ -66,6 +65,11 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
         rows = rowsAtHand();
         if (rows == null) throw new IOException("it changed while it was read");
         return rows;
+    }
+
+    static Path writableFolder(Path file, Path spareFolder) throws IOException {
+        Path own = file.toAbsolutePath().resolveSibling("");
+        return Files.isWritable(own) ? own : Files.createDirectories(spareFolder);
     }
 
     private void build(Path folder) throws IOException {

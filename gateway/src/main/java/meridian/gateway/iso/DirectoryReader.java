@@ -20,7 +20,7 @@ import meridian.protocol.operation.AccountId;
 final class DirectoryReader {
     static final String TWO_MEANINGS = "the identifier already stands for something else";
 
-    private static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
+    static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
     private static final int MAX_BANKS = 10_000;
 
     private final AccountSlots accounts;
@@ -75,8 +75,8 @@ final class DirectoryReader {
             throw row.failure("a row is removed only by the column action, in " + Directory.CHANGES);
         }
         switch (row.text("type").toLowerCase(Locale.ROOT)) {
-            case "bic" -> addAgent(row, true, row.get("identifier", Identifiers::checkedBic), removes);
-            case "member" -> addAgent(row, false, row.get("identifier", Identifiers::unrounded), removes);
+            case "bic" -> addAgent(row, true, removes);
+            case "member" -> addAgent(row, false, removes);
             case "iban" -> addAccount(row, row.get("identifier", Identifiers::checkedIban), target(row), removes);
             case "account" -> {
                 AccountId target = target(row);
@@ -91,7 +91,12 @@ final class DirectoryReader {
         }
     }
 
-    private void addAgent(CsvInput.Row row, boolean isBic, String identifier, boolean removes) {
+    static String agentIn(CsvInput.Row row, boolean isBic) {
+        return row.get("identifier", isBic ? Identifiers::checkedBic : Identifiers::unrounded);
+    }
+
+    private void addAgent(CsvInput.Row row, boolean isBic, boolean removes) {
+        String identifier = agentIn(row, isBic);
         String bank =
                 banks.get(row.get("target", name -> positionOf(name, row)) - 1).bank();
         Agent earlier = agents.put(isBic + identifier, new Agent(isBic, identifier, removes ? "" : bank, row.number()));

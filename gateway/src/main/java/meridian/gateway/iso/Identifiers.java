@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 
 /// The spellings of BICs, IBANs and banks' own numbers. The checks throw `IllegalArgumentException` with the reason.
 final class Identifiers {
-    static final int SHORT_BIC_LENGTH = 8;
+    private static final int SHORT_BIC_LENGTH = 8;
 
     private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}");
     private static final Pattern BIC = Pattern.compile("[A-Z0-9]{11}");
@@ -39,6 +39,11 @@ final class Identifiers {
 
     static String fullBic(String bic) {
         return bic.length() == SHORT_BIC_LENGTH ? compact(bic) + "XXX" : compact(bic);
+    }
+
+    /// Of a full BIC. Anything else is returned as it is.
+    static String headOffice(String bic) {
+        return bic.length() == SHORT_BIC_LENGTH + 3 ? fullBic(bic.substring(0, SHORT_BIC_LENGTH)) : bic;
     }
 
     static String compact(String text) {

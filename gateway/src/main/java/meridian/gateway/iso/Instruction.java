@@ -3,7 +3,6 @@ package meridian.gateway.iso;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
-import meridian.client.Answer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -39,24 +38,9 @@ public record Instruction(
         return new Instruction(id, content, null, null, amount, deadlineMs, found, firstTwin, identifiers);
     }
 
-    /// What asks a bank whether it has this transaction from the time of another directory. It uses no id up.
-    public Instruction asQuestion() {
-        return new Instruction(
-                id, content, null, null, amount, deadlineMs, Obstacle.FOREIGN_ACCOUNT, isFirstTwin() ? id : null, "");
-    }
-
-    /// Whether a bank's answer to [#asQuestion] shows that it has.
-    public boolean isHeldBy(Answer answer) {
-        return switch (answer.status()) {
-            case APPLIED, DECLINED -> true;
-            // Any bank that pays a later twin cancels the first id.
-            case CANCELLED ->
-                !isFirstTwin()
-                        || !(answer.reason().isEmpty()
-                                || answer.reason().equals(Obstacle.PAID_BY_ANOTHER_BANK.label()));
-            case INVALID -> answer.reason().endsWith(Likeness.ALREADY_APPLIED);
-            case CONFLICT, PENDING, REFUSED, UNKNOWN -> false;
-        };
+    /// What asks a bank whether it has paid this transaction of another's. It uses no id up.
+    Instruction asQuestion(Obstacle why) {
+        return new Instruction(id, content, null, null, amount, deadlineMs, why, isFirstTwin() ? id : null, "");
     }
 
     boolean isFirstTwin() {

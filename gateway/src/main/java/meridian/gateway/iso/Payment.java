@@ -1,21 +1,19 @@
 package meridian.gateway.iso;
 
 import meridian.gateway.iso.Message.Transaction;
-import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Roster;
 
 /// A transaction as it was written, and in this ledger's terms as far as it has any.
 ///
-/// @param payerBank negative if the debtor's agent is unknown
+/// @param payerBank the only bank that may pay or reject it: see [AgentHistory]. Negative if the debtor's agent has
+///     never been known
 public record Payment(Message message, Transaction transaction, int payerBank, Instruction instruction) {
-    /// Whether its debtor's agent is the name or BIC that the paying bank has in the genesis. No row may contradict
-    /// those, so no directory has had another bank pay it.
-    public boolean hasFixedBank(Roster founders) {
-        if (payerBank < 0 || !founders.hasBank(payerBank)) return false;
-        Bank bank = founders.bank(payerBank);
-        Message.Party debtor = transaction.debtor();
-        return bank.name().equals(debtor.memberId())
-                || bank.name().equals(debtor.otherAgent())
-                || (bank.bic() != null && Identifiers.fullBic(bank.bic()).equals(Identifiers.fullBic(debtor.bic())));
+    /// What the gateway of this bank is to settle.
+    public Instruction instructionAt(int bank) {
+        if (payerBank < 0 || payerBank == bank) return instruction;
+        return instruction.asQuestion(hasMovedDebtor() ? Obstacle.ASK_FORMER_BANK : Obstacle.FOREIGN_ACCOUNT);
+    }
+
+    public boolean hasMovedDebtor() {
+        return instruction.obstacle() == Obstacle.DEBTOR_MOVED;
     }
 }

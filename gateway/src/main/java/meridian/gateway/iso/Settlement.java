@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What became of one transaction. A certified answer is this transaction's own, or the cancel that used up its id,
 /// whose reason is the [Obstacle] if it was a rejection. A conflict means that the id is certified to be another's.
-/// Both
-/// are final, and no other answer is.
+/// Both are final, and no other answer is.
 ///
 /// @param salt opens the [Seal] of a transaction that is on the ledger; otherwise empty
 /// @param stored the ledger's transfer, if an earlier directory gave it other accounts than those that were sent
@@ -18,6 +17,11 @@ public record Settlement(Answer answer, String salt, Operation.@Nullable Transfe
 
     public Settlement(Answer answer, String salt) {
         this(answer, salt, null);
+    }
+
+    /// Whether the bank has paid this transaction, or what may be it.
+    public boolean mayBePaid() {
+        return answer.isApplied() || answer.reason().endsWith(Likeness.ALREADY_APPLIED);
     }
 
     public static Settlement uncertified(Status status, String reason) {

@@ -43,13 +43,14 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
 
     /// Which transactions with an obstacle are rejected. The rest are answered `invalid`, and keep their ids.
     public enum Rejecting {
-        /// Also those that another directory or header would let through.
+        /// Also those that another directory or header would let through, unless they might be another bank's.
         ALL,
         PERMANENT;
 
         private boolean submits(Instruction instruction) {
             Obstacle obstacle = instruction.obstacle();
-            return obstacle == null || obstacle.isPermanent() || (this == ALL && obstacle.canReject());
+            if (obstacle == null || obstacle.isPermanent()) return true;
+            return this == ALL && obstacle.canReject() && obstacle != Obstacle.UNKNOWN_PAYER_BANK;
         }
     }
 
@@ -159,7 +160,8 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             return ledger.lookup(instruction.id()).thenCompose(found -> {
                 Answer owner = found.answer();
                 if (owner == null) return completedFuture(unused(instruction));
-                if (owner.status().isCertified()) return compare(instruction, owner);
+                if (owner.status().isCertified())
+                    return compare(instruction, owner).thenApply(said -> ownWord(instruction, said));
                 if (owner.reason().equals(Reasons.NOT_THE_WRITER)) return completedFuture(new Settlement(owner, ""));
                 if (ledger.timeLeft().isZero()) return completedFuture(pending(Reasons.TIMEOUT));
                 return gateway.certifiedHeight(found.asOf() + 1, ledger.timeLeft())
@@ -173,6 +175,12 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
                 if (!Likeness.restsOnFirstRelease(found)) return completedFuture(found);
                 return ledger.isOfFirstRelease(owner.height()).thenApply(is -> is ? found : Likeness.DUPLICATE);
             });
+        }
+
+        /// No bank reports a rejection of what another may pay.
+        private Settlement ownWord(Instruction sent, Settlement found) {
+            boolean isForeign = sent.obstacle() != null && sent.obstacle().leavesToAnotherBank();
+            return isForeign && Verdict.of(found.answer()).isRejection() ? unused(sent) : found;
         }
 
         private Settlement unused(Instruction instruction) {

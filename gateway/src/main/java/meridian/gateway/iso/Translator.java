@@ -29,15 +29,19 @@ public record Translator(Directory directory, String currency, int decimals, lon
     }
 
     private Payment translate(Message message, Transaction transaction) {
-        int payerBank = bankOf(transaction.debtor());
+        int listedBank = bankOf(transaction.debtor());
+        int firstBank = directory.firstBankOf(transaction.debtor());
+        int payerBank = firstBank < 0 ? listedBank : firstBank;
+        boolean hasMoved = listedBank >= 0 && listedBank != payerBank;
         int payeeBank = bankOf(transaction.creditor());
-        AccountId from = accountOf(transaction.debtor(), payerBank);
+        AccountId from = hasMoved ? null : accountOf(transaction.debtor(), listedBank);
         AccountId to = accountOf(transaction.creditor(), payeeBank);
         long amount = transaction.currency().equals(currency) ? minorUnits(transaction.amount()) : 0;
         Obstacle obstacle = obstacleInFields(transaction, amount);
         if (obstacle == null) {
-            if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
-            else if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
+            if (listedBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
+            else if (hasMoved) obstacle = Obstacle.DEBTOR_MOVED;
+            else if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
             else if (payeeBank < 0) obstacle = Obstacle.UNKNOWN_PAYEE_BANK;
             else if (from == null) obstacle = Obstacle.UNKNOWN_PAYER_ACCOUNT;
             else if (to == null) obstacle = Obstacle.UNKNOWN_PAYEE_ACCOUNT;

@@ -28,6 +28,10 @@ record Verdict(String status, String code, String detail) {
         };
     }
 
+    boolean isRejection() {
+        return status.equals(REJECTED);
+    }
+
     private static String codeOfDecline(String reason) {
         return switch (reason) {
             case "insufficient_funds" -> "AM04";

@@ -734,7 +734,7 @@ components:
         deadline_ms: { type: integer, format: int64 }
         obstacle:
           type: string
-          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has the transaction.
+          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has paid the transaction.
         first_twin:
           type: string
           format: uuid

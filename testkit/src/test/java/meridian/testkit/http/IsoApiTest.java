@@ -132,10 +132,41 @@ class IsoApiTest {
 
         assertEquals(200, load("member,SAVINGS,B03\n").status());
         assertStatuses(pacs008("moved", paid, unpaid), "ACSC", "PDNG");
-        assertEquals(403, send(pacs008("moved", unpaid)).status());
-        assertEquals(403, send(pacs008("moved", named(paid, "Another"))).status());
+        assertStatuses(pacs008("moved", unpaid), "PDNG");
+        assertStatuses(pacs008("moved", named(paid, "Another")), "RJCT AM05");
         assertEquals(200, load("").status());
         assertEquals("999.00", balance("B01-15"));
+    }
+
+    @Test
+    void theBankThatADebtorHasMovedToNeitherPaysNorRejectsItsEarlierMessages() throws Exception {
+        UUID cancelledHere = randomUUID();
+        String message = pacs008(
+                        "arrived",
+                        transaction(randomUUID(), "B03-16", "B02-16", "1"),
+                        transaction(cancelledHere, "B03-16", "B02-16", "2"))
+                .replace(member("B03"), member("THRIFT"))
+                .replace(account("B03-16"), account("payer"));
+        assertEquals(200, load("member,THRIFT,B03\naccount,payer,B03-16\n").status());
+        ledger.awaitServing(GATEWAY);
+        assertEquals(
+                List.of("ACSC", "ACSC"),
+                statuses(ledger.asBank("B03", "/v1/pacs.008?timeout_ms=60000", message)
+                        .text()));
+        cancel(cancelledHere);
+
+        assertEquals(200, load("member,THRIFT,B01\naccount,payer,B01-16\n").status());
+        assertStatuses(message, "PDNG", "PDNG");
+        assertStatuses(message.replace("2027-01-05T", "2999-01-01T"), "PDNG", "PDNG");
+        assertEquals(200, load("").status());
+        assertEquals(403, send(message).status());
+        assertEquals("1000.00", balance("B01-16"));
+    }
+
+    @Test
+    void noBankRejectsATransactionWhoseDebtorMayBeAnothers() throws Exception {
+        String unlisted = transaction(randomUUID(), "B03-17", "B02-17", "1").replace(member("B03"), member("UNLISTED"));
+        assertStatuses(pacs008("unlisted", unlisted), "PDNG");
     }
 
     @Test
@@ -248,11 +279,7 @@ class IsoApiTest {
     @Test
     void aTransactionWhoseIdTheBankCancelledIsRejectedAsCancelled() throws Exception {
         UUID id = randomUUID();
-        ledger.awaitServing(GATEWAY);
-        assertEquals(
-                "cancelled",
-                ledger.asBank("B01", "/v1/transfers/" + id + "/cancel?timeout_ms=60000", "")
-                        .field("status"));
+        cancel(id);
         assertStatuses(pacs008("recalled", transaction(id, "B01-14", "B02-14", "1")), "RJCT DS02");
         assertEquals("1000.00", balance("B01-14"));
     }
@@ -348,6 +375,14 @@ class IsoApiTest {
     private static Answer load(String rows) throws Exception {
         Files.writeString(directory, "type,identifier,target\n" + rows);
         return ledger.asBank("B01/operate", "/v1/directory/reload", "");
+    }
+
+    private static void cancel(UUID id) throws Exception {
+        ledger.awaitServing(GATEWAY);
+        assertEquals(
+                "cancelled",
+                ledger.asBank("B01", "/v1/transfers/" + id + "/cancel?timeout_ms=60000", "")
+                        .field("status"));
     }
 
     private static void change(String kind, String account) throws Exception {

@@ -45,7 +45,7 @@ class KnownGatewayGapsTest {
     @Test
     @Order(1)
     @KnownBug("paid again at the new bank")
-    void aSettledMessageIsNotPaidAgainAtTheBankThatItsDebtorHasMovedTo() throws Exception {
+    void aSettledMessageIsNotPaidAgainByABankThatNeverKnewItsDebtorsFormerBank() throws Exception {
         String message = pacs008(
                 "moved",
                 transaction(randomUUID(), "B01-1", "B02-1", "1")
@@ -54,6 +54,10 @@ class KnownGatewayGapsTest {
         placeDebtorAt("B01");
         assertEquals(List.of("ACSC"), statuses(send("B01", message).text()));
 
+        ledger.stop(GATEWAY);
+        Files.delete(directory);
+        Files.delete(directory.resolveSibling("directory-history.csv"));
+        ledger.start(GATEWAY);
         placeDebtorAt("B03");
         var _ = send("B03", message);
 
