@@ -134,9 +134,10 @@ public final class GatewayProcess implements AutoCloseable {
 
     private static ObjectStore backupStoreOf(GatewaySettings settings, Path data) {
         StoreSettings named = settings.backupStore();
-        return named != null
-                ? named.openFor(settings.data())
-                : BackupSettings.beside(data).store();
+        if (named == null) return BackupSettings.beside(data).store();
+        ObjectStore store = named.openFor(settings.data());
+        if (BackupSettings.hasUnnotedStore(data)) store.expectObjects();
+        return store;
     }
 
     private static Map<Grant, Token> readTokens(GatewaySettings settings) {

@@ -1,7 +1,12 @@
 package meridian.client.store;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.port.ObjectStore;
 import meridian.transport.process.FolderStore;
 
@@ -17,8 +22,24 @@ public record BackupSettings(ObjectStore store, Duration interval) {
 
     /// The default: `data-backups` for a folder `data`.
     public static BackupSettings beside(Path data) {
+        return new BackupSettings(FolderStore.madeOnDemand(folderBeside(data)), DEFAULT_INTERVAL);
+    }
+
+    /// Whether the banks in this folder have backups that are neither in the default place nor in a store that the
+    /// folder has a note of, as after an upgrade.
+    public static boolean hasUnnotedStore(Path data) {
+        if (!Files.isDirectory(data) || Files.exists(folderBeside(data))) return false;
+        try (Stream<Path> listing = Files.list(data)) {
+            List<Path> entries = listing.toList();
+            return entries.stream().noneMatch(FolderStore::isNoteOfAStore)
+                    && entries.stream().anyMatch(bank -> LastBackup.in(bank).read() != null);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path folderBeside(Path data) {
         Path folder = data.toAbsolutePath().normalize();
-        return new BackupSettings(
-                FolderStore.madeOnDemand(folder.resolveSibling(folder.getFileName() + "-backups")), DEFAULT_INTERVAL);
+        return folder.resolveSibling(folder.getFileName() + "-backups");
     }
 }

@@ -7,6 +7,7 @@ import static meridian.client.store.SampleIds.LEDGER;
 import static meridian.client.store.SampleIds.assertKnown;
 import static meridian.client.store.SampleIds.fill;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -109,6 +110,20 @@ class AutomaticBackupsTest {
             assertEquals(4, wiped.restoredBatches());
             assertEquals(1, wiped.store.evidence().size());
         }
+    }
+
+    @Test
+    void anUpgradedFolderKnowsThatItsBackupsAreInAStoreOfItsOwn() throws Exception {
+        Path data = folder.resolve("data");
+        try (var bank = new Life(shelf(honest), data.resolve("alder"), PATIENCE)) {
+            assertFalse(BackupSettings.hasUnnotedStore(data));
+            bank.backUp(1, 2);
+        }
+        assertTrue(BackupSettings.hasUnnotedStore(data));
+        try (var noting = new Life(shelf(FolderStore.in(objects, data)))) {
+            noting.backUp(3, 3);
+        }
+        assertFalse(BackupSettings.hasUnnotedStore(data));
     }
 
     @Test

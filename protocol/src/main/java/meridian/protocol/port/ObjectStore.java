@@ -30,6 +30,9 @@ public interface ObjectStore extends AutoCloseable {
     /// Removes an object if it exists.
     void delete(String name) throws ObjectStoreException;
 
+    /// Says that the caller has stored objects here before, so that a store which looks unused may be the wrong one.
+    default void expectObjects() {}
+
     @Override
     default void close() {}
 }

@@ -42,6 +42,8 @@ public final class Archive {
         var opened = new Segments(
                 platform.disk(), platform.objectStore(), founding.domain().ledger());
         segments = opened;
+        ObjectStore objects = opened.store();
+        if (objects != null && opened.catalogue().total().storedBytes() > 0) objects.expectObjects();
         store.include(opened.catalogue());
         store.open(founding);
         reader = new OldBlocks(store.log(), opened, reads);

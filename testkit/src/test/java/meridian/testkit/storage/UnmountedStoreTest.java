@@ -1,6 +1,8 @@
 package meridian.testkit.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.ByteArrayInputStream;
@@ -10,6 +12,8 @@ import java.util.List;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.server.objects.StoreSettings;
+import meridian.testkit.simulation.machine.Dice;
+import meridian.testkit.storage.SealingTest.Released;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +39,37 @@ class UnmountedStoreTest {
         Files.move(mount, dir.resolve("lost"));
         Files.createFile(Files.createDirectory(mount).resolve("meridian-store"));
         assertEquals(List.of(), store.list("a"));
+    }
+
+    @Test
+    void soItIsForANodeThatHasLostItsDataFolder(@TempDir Path dir) throws Exception {
+        Path mount = Files.createDirectory(dir.resolve("mount"));
+        var settings = new StoreSettings.Folder(mount);
+        put(settings.openFor(dir.resolve("data")));
+        Files.move(mount, dir.resolve("device"));
+        Files.createDirectory(mount);
+
+        ObjectStore store = settings.openFor(dir.resolve("new-data"));
+        assertThrows(ObjectStoreException.class, () -> put(store), "the bare mount point was written to");
+    }
+
+    /// Release 2.0.0 left neither a marker nor a note.
+    @Test
+    void andForAnUpgradedOneWhichThenTakesItsRealStore(@TempDir Path dir) throws Exception {
+        Released node = SealingTest.released("1.0.0", new Dice(1));
+        Path device = Files.createDirectory(dir.resolve("device"));
+        new ArchiveRig(node.genesis(), node.volume().disk(), new StoreSettings.Folder(device).open()).run(4);
+        Path mount = Files.createDirectory(dir.resolve("mount"));
+
+        ObjectStore store = new StoreSettings.Folder(mount).openFor(dir.resolve("data"));
+        ArchiveRig upgraded = new ArchiveRig(node.genesis(), node.volume().disk(), store).run(4);
+        assertEquals(0, upgraded.store.holdings().damageCount());
+        assertNotNull(upgraded.upkeep.status().storeFailure());
+        Files.delete(mount);
+
+        Files.move(device, mount);
+        upgraded.run(10).assertHolds(node.records());
+        assertNull(upgraded.upkeep.status().storeFailure());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package meridian.transport.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -36,18 +35,12 @@ public final class FolderStore implements ObjectStore {
     /// One sync of a large file would hold up others on the same disk.
     private static final int SYNC_BYTES = 4 << 20;
 
-    /// An empty file that a folder gets with its first object, and that a bare mount point lacks.
-    private static final String MARKER = "meridian-store";
-
-    /// In a data folder, it has the path of the store in which that folder's process has seen the marker.
-    private static final String NOTE = "store-folder";
-
     private final Path root;
     private final boolean mustExist;
-    private final @Nullable Path note;
+    private final @Nullable StoreMount mount;
 
-    private FolderStore(Path root, boolean mustExist, @Nullable Path note) {
-        this.note = note;
+    private FolderStore(Path root, boolean mustExist, @Nullable StoreMount mount) {
+        this.mount = mount;
         this.root = root;
         this.mustExist = mustExist;
     }
@@ -57,10 +50,15 @@ public final class FolderStore implements ObjectStore {
         return new FolderStore(folder, true, null);
     }
 
-    /// Once the process of this data folder has written to the store, the folder must also have its marker. A missing
-    /// mount then shows as an outage, and neither passes for a loss nor fills the disk beneath it.
+    /// For the process of this data folder. A missing mount shows as an outage, and neither passes for a loss nor
+    /// fills the disk beneath it.
     public static FolderStore in(Path folder, Path data) {
-        return new FolderStore(folder, true, data.resolve(NOTE));
+        return new FolderStore(folder, true, new StoreMount(folder, data, StoreMount.Tables.OF_THIS_MACHINE));
+    }
+
+    /// Whether this file of a data folder says that a store has been used. Earlier releases left none.
+    public static boolean isNoteOfAStore(Path file) {
+        return StoreMount.isNote(file);
     }
 
     /// The folder is made with its first object.
@@ -79,7 +77,7 @@ public final class FolderStore implements ObjectStore {
         // Two processes may write one name at once.
         Path partial = file.resolveSibling(file.getFileName() + UNFINISHED + UUID.randomUUID());
         try (InputStream in = content.get()) {
-            mark();
+            if (mount != null) mount.mark();
             SecretFiles.createFolder(root.resolve(name.substring(0, name.lastIndexOf('/') + 1)));
             if (write(in, partial) != size) throw new IOException("it is not of " + size + " bytes");
             DurableFiles.move(partial, file);
@@ -89,32 +87,23 @@ public final class FolderStore implements ObjectStore {
         }
     }
 
-    private synchronized void mark() throws IOException {
-        if (note == null || isNoted()) return;
-        // Several processes may share the store, so this needs no draft of theirs.
-        DurableFiles.keep(Files.write(root.resolve(MARKER), new byte[0]));
-        SecretFiles.createFolder(note.resolveSibling(""));
-        DurableFiles.replace(note, noteContent());
-    }
-
-    private boolean isNoted() throws IOException {
-        return note != null && Files.exists(note) && Arrays.equals(Files.readAllBytes(note), noteContent());
-    }
-
-    private byte[] noteContent() {
-        return (root.toAbsolutePath().normalize() + "\n").getBytes(UTF_8);
+    @Override
+    public void expectObjects() {
+        if (mount != null) mount.expectObjects();
     }
 
     private void requireMounted() throws ObjectStoreException {
         if (mustExist && !Files.isDirectory(root)) throw new ObjectStoreException("there is no folder " + root);
         try {
-            if (!isNoted() || Files.exists(root.resolve(MARKER))) return;
+            if (mount == null || mount.isMounted()) return;
         } catch (IOException e) {
-            throw failure("find", MARKER, e);
+            throw failure("find", StoreMount.MARKER, e);
+        } catch (UncheckedIOException e) {
+            throw failure("find", StoreMount.MARKER, requireNonNull(e.getCause()));
         }
         throw new ObjectStoreException(root
                 + " is not the store that it was: mount it, or if it is lost and is to be filled again, create the empty file "
-                + root.resolve(MARKER));
+                + root.resolve(StoreMount.MARKER));
     }
 
     private static long write(InputStream in, Path file) throws IOException {
