@@ -7,7 +7,7 @@ nothing.
 
 **Cause.** A transfer with no reference was taken for one of release 1.0.0, which sealed nothing.
 
-**Fix.** It is a duplicate, `AM05`, unless its block has a header of version 1, which only 1.0.0 made. A new question
+**Fix.** It is [not settled](bug-settled-message-rejected-after-upgrade.md) unless its block has a header of version 1, which only 1.0.0 made. A new question
 has a node prove the header. A ledger that began on version 2 never asks.
 
 **Test.** `UnsealedTransfersTest`, and two tests of `IsoApiTest` that had expected `ACSC`.

@@ -83,6 +83,11 @@ public final class VerifyMessageCommand implements Subcommand {
             throw new CommandFailure("the message has another amount or other accounts, by the directory as it is now: "
                     + receipt.statement());
         }
+        if (translator.mayBeElsewhere(creditor, transfer.to().bank())) {
+            throw new CommandFailure("the creditor " + creditor.describe()
+                    + " may be at another bank than was paid; add its agent to the directory beside the genesis: "
+                    + receipt.statement());
+        }
         Terminal.out().println("transaction " + read.id() + " is as the payer's bank sent it: " + receipt.statement());
         if (translator.namedAlone(debtor, transfer.from().bank()) == null) noteUnlisted(debtor.describe());
         if (translator.namedAlone(creditor, transfer.to().bank()) == null) noteUnlisted(creditor.describe());
@@ -105,10 +110,13 @@ public final class VerifyMessageCommand implements Subcommand {
         if (transfer.reference().isEmpty())
             throw new CommandFailure("the transfer has no reference, so it binds no message");
         return withId.stream()
-                .filter(payment -> Seal.binds(
-                        transfer.reference(),
-                        HexFormat.of().parseHex(salt),
-                        payment.instruction().content()))
+                .filter(payment -> payment
+                        .instruction()
+                        .variants()
+                        .after(payment.instruction().content())
+                        .stream()
+                        .anyMatch(content ->
+                                Seal.binds(transfer.reference(), HexFormat.of().parseHex(salt), content)))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("this is not the transaction that was paid, or not its salt"));
     }

@@ -1,21 +1,29 @@
 package meridian.gateway.iso;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
 import java.security.MessageDigest;
 import java.text.Normalizer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLStreamReader;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 
-/// Hashes what elements say, and not how they were written: prefixes, layout, comments, the schema's version and the
+/// Hashes what elements say, and not how they were written: prefixes, layout, comments, the namespace and the
 /// spelling of a number make no difference. `docs/formats/gateway.md` specifies it. The ledger holds these hashes for
-/// ever, so any change here would turn resends into duplicates.
+/// ever, so any change here would turn resends into duplicates. So it hashes each name as it was written, and where
+/// [Versions] differ, once more for each of their eras.
 final class Content {
     private static final String PURPOSE = "pacs.008-content/1";
 
@@ -33,12 +41,39 @@ final class Content {
 
     private final MessageDigest digest = Sha256.newDigest();
     private final StringBuilder tokens = new StringBuilder(TYPICAL_CHARS).append(PURPOSE);
+    private final ArrayDeque<String> parents = new ArrayDeque<>();
+
+    /// One for each era, from the first token that differs between them.
+    private final List<MessageDigest> eras = new ArrayList<>();
+
+    private boolean isReshaped;
     private boolean isAmount;
+
+    /// @param inEras empty if all have the written one
+    record Hashes(Hash written, List<Hash> inEras, boolean isReshaped) {
+        Variants variants(String version) {
+            if (inEras.isEmpty() && !isReshaped) return Variants.NONE;
+            List<Hash> others = inEras.stream()
+                    .filter(each -> !each.equals(written))
+                    .distinct()
+                    .toList();
+            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false);
+        }
+
+        private Hash in(int era) {
+            return inEras.isEmpty() ? written : inEras.get(era);
+        }
+    }
 
     /// The element at whose start the reader stands.
     void open(XMLStreamReader xml) {
         String name = xml.getLocalName();
-        token('<', name.equals("BIC") ? "BICFI" : name);
+        String parent = Objects.requireNonNullElse(parents.peek(), "");
+        parents.push(name);
+        isReshaped |= Versions.isReshaped(parent, name);
+        Versions.Renaming renaming = Versions.renaming(parent, name);
+        if (renaming == null) token('<', name.equals("BIC") ? "BICFI" : name);
+        else token('<', name, era -> renaming.in(Versions.ERAS.get(era)));
         isAmount = false;
         if (xml.getAttributeCount() == 0) return;
         var attributes = new TreeMap<String, String>();
@@ -63,6 +98,7 @@ final class Content {
 
     void close() {
         token('>', "");
+        parents.pop();
         isAmount = false;
     }
 
@@ -71,11 +107,26 @@ final class Content {
         token('#', normalised(text));
     }
 
+    /// Adds a note of contents, in hexadecimal with a space between two, and then `rest`.
+    void note(List<Hashes> parts, String rest) {
+        Function<Function<Hashes, Hash>, String> text =
+                hash -> parts.stream().map(hash).map(Hash::toString).collect(joining(" ", "", rest));
+        isReshaped |= parts.stream().anyMatch(Hashes::isReshaped);
+        if (parts.stream().allMatch(part -> part.inEras.isEmpty())) token('#', text.apply(Hashes::written));
+        else token('#', text.apply(Hashes::written), era -> text.apply(part -> part.in(era)));
+    }
+
     /// Of all that was added since the last call.
-    Hash finish() {
+    Hashes finish() {
         flush();
         tokens.append(PURPOSE);
-        return Hash.at(digest.digest(), 0);
+        List<Hash> inEras = eras.isEmpty()
+                ? List.of()
+                : eras.stream().map(era -> Hash.at(era.digest(), 0)).toList();
+        var hashes = new Hashes(Hash.at(digest.digest(), 0), inEras, isReshaped);
+        eras.clear();
+        isReshaped = false;
+        return hashes;
     }
 
     private void token(char kind, String text) {
@@ -83,8 +134,27 @@ final class Content {
         if (tokens.length() > BUFFERED_CHARS) flush();
     }
 
+    private void token(char kind, String written, IntFunction<String> inEra) {
+        tokens.append(MARK).append(kind);
+        flush();
+        while (eras.size() < Versions.ERAS.size()) eras.add(copyOf(digest));
+        digest.update(written.getBytes(UTF_8));
+        for (int era = 0; era < eras.size(); era++)
+            eras.get(era).update(inEra.apply(era).getBytes(UTF_8));
+    }
+
+    private static MessageDigest copyOf(MessageDigest digest) {
+        try {
+            return (MessageDigest) digest.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException("the JDK's SHA-256 can be copied", e);
+        }
+    }
+
     private void flush() {
-        digest.update(tokens.toString().getBytes(UTF_8));
+        byte[] bytes = tokens.toString().getBytes(UTF_8);
+        digest.update(bytes);
+        for (MessageDigest era : eras) era.update(bytes);
         tokens.setLength(0);
     }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Instruction(
         UUID id,
         Hash content,
+        Variants variants,
         @Nullable AccountId from,
         @Nullable AccountId to,
         long amount,
@@ -25,22 +26,43 @@ public record Instruction(
         @Nullable Obstacle obstacle,
         @Nullable UUID firstTwin,
         String identifiers) {
+    /// Of a transaction that has no [Variants].
+    public Instruction(
+            UUID id,
+            Hash content,
+            @Nullable AccountId from,
+            @Nullable AccountId to,
+            long amount,
+            long deadlineMs,
+            @Nullable Obstacle obstacle,
+            @Nullable UUID firstTwin,
+            String identifiers) {
+        this(id, content, Variants.NONE, from, to, amount, deadlineMs, obstacle, firstTwin, identifiers);
+    }
+
     /// What settles it: a transfer, or with an obstacle a cancel.
     public Operation operation(Seal seal) {
         if (obstacle != null) return new Operation.Cancel(id, seal.rejecting(obstacle));
         return new Operation.Transfer(
-                id, requireNonNull(from), requireNonNull(to), amount, deadlineMs, seal.reference(), false);
+                id,
+                requireNonNull(from),
+                requireNonNull(to),
+                amount,
+                deadlineMs,
+                seal.paying(variants.version()),
+                false);
     }
 
     /// What a bank that does not pay this first twin sends in its place, to learn whose ids the later ones are.
     public Instruction atAnotherBank(boolean isPayerKnown) {
         Obstacle found = isPayerKnown ? Obstacle.PAID_BY_ANOTHER_BANK : Obstacle.UNKNOWN_PAYER_BANK;
-        return new Instruction(id, content, null, null, amount, deadlineMs, found, firstTwin, identifiers);
+        return new Instruction(id, content, variants, null, null, amount, deadlineMs, found, firstTwin, identifiers);
     }
 
     /// What asks a bank whether it has paid this transaction of another's. It uses no id up.
     Instruction asQuestion(Obstacle why) {
-        return new Instruction(id, content, null, null, amount, deadlineMs, why, isFirstTwin() ? id : null, "");
+        return new Instruction(
+                id, content, variants, null, null, amount, deadlineMs, why, isFirstTwin() ? id : null, "");
     }
 
     boolean isFirstTwin() {
@@ -48,6 +70,6 @@ public record Instruction(
     }
 
     Instruction with(Obstacle found) {
-        return new Instruction(id, content, from, to, amount, deadlineMs, found, firstTwin, identifiers);
+        return new Instruction(id, content, variants, from, to, amount, deadlineMs, found, firstTwin, identifiers);
     }
 }

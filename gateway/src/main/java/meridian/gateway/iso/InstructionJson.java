@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +29,19 @@ import tools.jackson.databind.json.JsonMapper;
 /// An array of pacs.008 transactions that the caller has already put into the ledger's terms, as `submit` does
 /// with a file that is too large for one request or has several banks' payments.
 public final class InstructionJson {
-    private static final List<String> FIELDS =
-            List.of("id", "content", "from", "to", "amount", "deadline_ms", "obstacle", "first_twin", "identifiers");
+    private static final List<String> FIELDS = List.of(
+            "id",
+            "content",
+            "from",
+            "to",
+            "amount",
+            "deadline_ms",
+            "obstacle",
+            "first_twin",
+            "identifiers",
+            "other_contents",
+            "version",
+            "listed");
 
     private InstructionJson() {}
 
@@ -110,7 +123,29 @@ public final class InstructionJson {
         if (!instruction.identifiers().isEmpty() && instruction.identifiers().length() <= Fields.MAX_TEXT_LENGTH) {
             json.writeStringProperty("identifiers", instruction.identifiers());
         }
+        write(json, instruction.variants());
         json.writeEndObject();
+    }
+
+    private static void write(JsonGenerator json, Variants variants) {
+        if (!variants.contents().isEmpty()) {
+            json.writeStringProperty(
+                    "other_contents",
+                    variants.contents().stream().map(Hash::toString).collect(joining()));
+        }
+        if (variants.version() > 0) json.writeNumberProperty("version", variants.version());
+        if (variants.isListed()) json.writeBooleanProperty("listed", true);
+    }
+
+    private static Variants variants(Fields fields) {
+        String all = fields.has("other_contents") ? fields.text("other_contents") : "";
+        var contents = new ArrayList<Hash>();
+        for (int at = 0; at < all.length(); at += 2 * Hash.BYTES) {
+            contents.add(content(all.substring(at, Math.min(all.length(), at + 2 * Hash.BYTES))));
+        }
+        long version = fields.has("version") ? fields.number("version") : 0;
+        if (version > Versions.UNSTATED) throw new Invalid("wrong_type", "'version' is at most " + Versions.UNSTATED);
+        return new Variants(contents, (int) version, fields.flag("listed"));
     }
 
     private static Instruction instruction(Fields fields, Vocabulary words) {
@@ -121,6 +156,7 @@ public final class InstructionJson {
         return new Instruction(
                 Vocabulary.id(fields.text("id")),
                 content(fields.text("content")),
+                variants(fields),
                 from,
                 to,
                 isWhole || fields.has("amount") ? words.amount(fields.text("amount")) : 0,
@@ -134,7 +170,7 @@ public final class InstructionJson {
         try {
             return Hash.fromHex(hex);
         } catch (MalformedException _) {
-            throw new Invalid("wrong_type", "'content' is 32 bytes in hexadecimal");
+            throw new Invalid("wrong_type", "a content is 32 bytes in hexadecimal");
         }
     }
 

@@ -8,6 +8,7 @@ import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -18,10 +19,14 @@ final class Likeness {
     /// Pending: the transfer was sealed with a secret that this gateway lacks.
     private static final String SALT_KEY_MISSING = "salt_key_missing";
 
-    /// Ends the reason of a transaction that cannot be mapped, and may be what release 1.0.0 paid under its id.
+    /// Ends the reason of a transaction that cannot be compared, and may be what was paid under its id.
     static final String ALREADY_APPLIED = ", but this id has already applied";
 
     static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
+
+    /// Neither settled nor rejected: it may be what was paid, and a rejection would have it paid again.
+    static final Settlement UNDECIDED =
+            Settlement.uncertified(Status.INVALID, Settlement.CONTENT_NOT_COMPARED + ALREADY_APPLIED);
 
     private Likeness() {}
 
@@ -32,7 +37,7 @@ final class Likeness {
             when transfer.amount() == sent.amount() ->
                 transfer.reference().isEmpty()
                         ? judgeUnsealed(sent, transfer, outcome)
-                        : withAccounts(judgeSealed(sent, transfer.reference(), outcome, keys), sent, transfer);
+                        : judgeSealed(sent, transfer, outcome, keys);
             case Operation.Cancel cancel ->
                 cancel.reference().isEmpty()
                         ? new Settlement(replayed(outcome, outcome.reason()), "")
@@ -41,14 +46,29 @@ final class Likeness {
         };
     }
 
+    private static Settlement judgeSealed(Instruction sent, Operation.Transfer stored, Answer outcome, SaltKeys keys) {
+        Settlement found = judgeSealed(sent, stored.reference(), outcome, keys);
+        if (!found.equals(DUPLICATE)) return withAccounts(found, sent, stored);
+        int version = sent.variants().version();
+        boolean mayBeOfAnotherVersion = version > 0
+                && Seal.keyIdOf(stored.reference()).isPresent()
+                && Seal.versionIn(stored.reference()) != version;
+        return mayBeOfAnotherVersion && outcome.isApplied() && mayHaveHadAccountsOf(sent, stored)
+                ? UNDECIDED
+                : DUPLICATE;
+    }
+
     private static Settlement judgeSealed(Instruction sent, Reference stored, Answer outcome, SaltKeys keys) {
         OptionalInt keyId = Seal.keyIdOf(stored);
         if (keyId.isEmpty()) return DUPLICATE;
-        Seal seal = keys.sealWith(keyId.getAsInt(), sent.content());
-        if (seal == null) return Settlement.uncertified(Status.PENDING, SALT_KEY_MISSING);
-        if (!seal.matches(stored)) return DUPLICATE;
-        String reason = outcome.status() == Status.CANCELLED ? whyRejected(sent, stored) : outcome.reason();
-        return new Settlement(replayed(outcome, reason), seal.salt());
+        for (Hash content : sent.variants().after(sent.content())) {
+            Seal seal = keys.sealWith(keyId.getAsInt(), content);
+            if (seal == null) return Settlement.uncertified(Status.PENDING, SALT_KEY_MISSING);
+            if (!seal.matches(stored)) continue;
+            String reason = outcome.status() == Status.CANCELLED ? whyRejected(sent, stored) : outcome.reason();
+            return new Settlement(replayed(outcome, reason), seal.salt());
+        }
+        return DUPLICATE;
     }
 
     /// A rejection from before 3.0.0 has no reason, so the present one is all there is.
@@ -67,23 +87,33 @@ final class Likeness {
 
     /// Whether a settlement stands only if release 1.0.0 made the transfer. Any later one would have sealed it.
     static boolean restsOnFirstRelease(Settlement found) {
-        String reason = found.answer().reason();
-        return reason.equals(Settlement.CONTENT_NOT_COMPARED) || reason.endsWith(ALREADY_APPLIED);
+        return found.answer().reason().equals(Settlement.CONTENT_NOT_COMPARED);
     }
 
     /// Release 1.0.0 stored no more of a transaction than its accounts and its amount.
     static boolean couldBe(Instruction sent, Operation.Transfer unsealed) {
+        return hasTermsOf(sent, unsealed) && hasAccountsOf(sent, unsealed);
+    }
+
+    private static boolean hasTermsOf(Instruction sent, Operation.Transfer unsealed) {
         return unsealed.amount() == sent.amount()
                 && !unsealed.linked()
                 && unsealed.deadlineMs() == Operation.NO_DEADLINE
                 && sent.obstacle() != Obstacle.NO_PAYER_ACCOUNT
-                && sent.obstacle() != Obstacle.NO_PAYEE_ACCOUNT
-                && mayBe(sent.from(), unsealed.from())
-                && mayBe(sent.to(), unsealed.to());
+                && sent.obstacle() != Obstacle.NO_PAYEE_ACCOUNT;
+    }
+
+    private static boolean hasAccountsOf(Instruction sent, Operation.Transfer stored) {
+        return mayBe(sent.from(), stored.from()) && mayBe(sent.to(), stored.to());
+    }
+
+    private static boolean mayHaveHadAccountsOf(Instruction sent, Operation.Transfer stored) {
+        return sent.variants().isListed() || hasAccountsOf(sent, stored);
     }
 
     private static Settlement judgeUnsealed(Instruction sent, Operation.Transfer stored, Answer outcome) {
-        if (!couldBe(sent, stored)) return DUPLICATE;
+        if (!hasTermsOf(sent, stored) || !mayHaveHadAccountsOf(sent, stored)) return DUPLICATE;
+        if (!hasAccountsOf(sent, stored)) return outcome.isApplied() ? UNDECIDED : DUPLICATE;
         if (!outcome.isApplied()) return new Settlement(replayed(outcome, outcome.reason()), "");
         if (sent.from() == null || sent.to() == null) {
             return Settlement.uncertified(

@@ -23,6 +23,7 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
     public record Transaction(
             UUID id,
             Hash content,
+            Variants variants,
             References references,
             String currency,
             BigDecimal amount,
@@ -32,10 +33,11 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
             Party creditor,
             @Nullable UUID firstTwin,
             String identifiers) {
-        Transaction asTwin(UUID first, Hash withTwins) {
+        Transaction asTwin(UUID first, Hash withTwins, Variants ofThat) {
             return new Transaction(
                     id,
                     withTwins,
+                    ofThat,
                     references,
                     currency,
                     amount,

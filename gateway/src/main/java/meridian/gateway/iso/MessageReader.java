@@ -48,11 +48,12 @@ final class MessageReader {
     private final Map<Field, String> values = new EnumMap<>(Field.class);
     private final Map<String, List<Integer>> placesByIdentifiers = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
+    private final List<Content.Hashes> contents = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Content content = new Content();
     private final StringBuilder characters = new StringBuilder();
     private String version = "";
-    private @Nullable String sharedTerms;
+    private Content.@Nullable Hashes sharedTerms;
     private String currency = "";
 
     MessageReader(XMLStreamReader2 xml, int maxTransactions) {
@@ -96,7 +97,7 @@ final class MessageReader {
         while (nextChild()) {
             readElement(HEADER.children.get(xml.getLocalName()), SHARED_TERMS.contains(xml.getLocalName()));
         }
-        sharedTerms = content.finish().toString();
+        sharedTerms = content.finish();
     }
 
     /// Reads the element at whose start the reader stands.
@@ -148,9 +149,11 @@ final class MessageReader {
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
         String identifiers = references.uetr().isEmpty() ? identifiers(references) : "";
         int place = identifiers.isEmpty() ? 0 : takePlace(identifiers);
+        contents.add(finishContent(sharedTerms, date, references));
         transactions.add(new Transaction(
                 place > 0 ? Ids.derived(identifiers, place) : uetr(references.uetr()),
-                finishContent(sharedTerms, date, references),
+                contents.getLast().written(),
+                contents.getLast().variants(version),
                 references,
                 currency,
                 amount,
@@ -179,29 +182,29 @@ final class MessageReader {
 
     /// A UETR names a transaction in any message. Without one it belongs to its message, and if it has no date either,
     /// the day on which that was made is all that tells this month's order from the last.
-    private Hash finishContent(String headerTerms, String date, References references) {
+    private Content.Hashes finishContent(Content.Hashes headerTerms, String date, References references) {
         boolean hasUetr = !references.uetr().isEmpty();
-        content.note(headerTerms);
+        content.note(List.of(headerTerms), "");
         content.note(date.isEmpty() && !hasUetr ? dayOf(text(Field.CREATED)) : date);
         content.note(hasUetr ? "" : required(Field.MESSAGE_ID));
-        Hash hash = content.finish();
+        Content.Hashes hash = content.finish();
         // A message that holds a transaction twice asks for the money twice, so the copy is no resend.
-        int occurrence = timesRepeated.merge(hash, 1, Integer::sum);
+        int occurrence = timesRepeated.merge(hash.written(), 1, Integer::sum);
         if (occurrence == 1) return hash;
-        content.note(hash + " " + occurrence);
+        content.note(List.of(hash), " " + occurrence);
         return content.finish();
     }
 
     /// Makes the content of each of several [Twins] cover them all.
     private void bindTwins(List<Integer> places) {
         if (places.size() == 1) return;
-        for (int place : places) content.note(transactions.get(place).content().toString());
-        Hash all = content.finish();
+        for (int place : places) content.note(List.of(contents.get(place)), "");
+        Content.Hashes all = content.finish();
         UUID first = transactions.get(places.getFirst()).id();
         for (int place : places) {
-            Transaction twin = transactions.get(place);
-            content.note(twin.content() + " " + all);
-            transactions.set(place, twin.asTwin(first, content.finish()));
+            content.note(List.of(contents.get(place), all), "");
+            Content.Hashes bound = content.finish();
+            transactions.set(place, transactions.get(place).asTwin(first, bound.written(), bound.variants(version)));
         }
     }
 

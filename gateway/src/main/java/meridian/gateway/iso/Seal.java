@@ -12,6 +12,7 @@ import meridian.protocol.operation.Reference;
 /// Binds a transaction's content to its transfer. The reference is a tag, the id of the key that the salt came from,
 /// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a
 /// guess at the message without the salt. In a rejection the tag also holds the reason, which a resend must get again.
+/// In a transfer it holds the schema's version, if the content depends on that.
 ///
 /// @param salt in hexadecimal
 public record Seal(Reference reference, String salt) {
@@ -19,6 +20,7 @@ public record Seal(Reference reference, String salt) {
 
     private static final short TAG = 0x0801;
     private static final byte REJECTION = 0x09;
+    private static final byte VERSIONED = 0x0A;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
 
     static Seal of(int keyId, byte[] salt, Hash content) {
@@ -30,8 +32,25 @@ public record Seal(Reference reference, String salt) {
 
     /// The reference of the cancel that rejects this content.
     Reference rejecting(Obstacle reason) {
-        var bytes = ByteBuffer.wrap(reference.bytes());
-        return Reference.of(bytes.put(REJECTION).put((byte) reason.number()).array());
+        return tagged(REJECTION, reason.number());
+    }
+
+    /// The reference of the transfer.
+    ///
+    /// @param version see [Variants]
+    Reference paying(int version) {
+        return version == 0 ? reference : tagged(VERSIONED, version);
+    }
+
+    private Reference tagged(byte kind, int number) {
+        return Reference.of(
+                ByteBuffer.wrap(reference.bytes()).put(kind).put((byte) number).array());
+    }
+
+    /// Of a stored seal. It is 0 in all from before 3.0.0.
+    static int versionIn(Reference stored) {
+        byte[] bytes = stored.bytes();
+        return bytes[0] == VERSIONED ? Byte.toUnsignedInt(bytes[1]) : 0;
     }
 
     /// Whether a stored seal is this one, be it a transfer's or a rejection's.
@@ -51,14 +70,18 @@ public record Seal(Reference reference, String salt) {
         OptionalInt keyId = keyIdOf(reference);
         return keyId.isPresent()
                 && salt.length == SALT_BYTES
-                && of(keyId.getAsInt(), salt, content).reference.equals(reference);
+                && of(keyId.getAsInt(), salt, content)
+                        .paying(versionIn(reference))
+                        .equals(reference);
     }
 
     /// Empty if the reference is no seal.
     static OptionalInt keyIdOf(Reference reference) {
         var bytes = ByteBuffer.wrap(reference.bytes());
         if (bytes.remaining() != Reference.MAX_BYTES) return OptionalInt.empty();
-        boolean isSeal = bytes.getShort() == TAG || reasonIn(reference).isPresent();
+        boolean isSeal = bytes.getShort() == TAG
+                || versionIn(reference) > 0
+                || reasonIn(reference).isPresent();
         return isSeal ? OptionalInt.of(bytes.getInt()) : OptionalInt.empty();
     }
 }

@@ -173,7 +173,7 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             return ledger.operationOf(owner).thenCompose(stored -> {
                 Settlement found = Likeness.judge(instruction, stored, owner, settler.keys);
                 if (!Likeness.restsOnFirstRelease(found)) return completedFuture(found);
-                return ledger.isOfFirstRelease(owner.height()).thenApply(is -> is ? found : Likeness.DUPLICATE);
+                return ledger.isOfFirstRelease(owner.height()).thenApply(is -> is ? found : Likeness.UNDECIDED);
             });
         }
 

@@ -47,9 +47,11 @@ public record Translator(Directory directory, String currency, int decimals, lon
             else if (to == null) obstacle = Obstacle.UNKNOWN_PAYEE_ACCOUNT;
             else if (transaction.period().fromMs() > nowMs) obstacle = Obstacle.NOT_YET_DUE;
         }
+        boolean isListed = isListed(transaction.debtor(), from) || isListed(transaction.creditor(), to);
         var instruction = new Instruction(
                 transaction.id(),
                 transaction.content(),
+                isListed ? transaction.variants().listed() : transaction.variants(),
                 from,
                 to,
                 amount,
@@ -99,16 +101,20 @@ public record Translator(Directory directory, String currency, int decimals, lon
     /// Whether any of a party's identifiers, taken by itself, stands for another bank or account than this. So a
     /// sender cannot hide a known account behind an agent that is unknown.
     public boolean contradicts(Party party, AccountId account) {
-        int[] banks =
-                Arrays.stream(banksNamedBy(party)).filter(bank -> bank >= 0).toArray();
-        if (Arrays.stream(banks).anyMatch(bank -> bank != account.bank())) return true;
+        if (Arrays.stream(banksNamedBy(party)).anyMatch(bank -> bank >= 0 && bank != account.bank())) return true;
         AccountId named = namedAlone(party, account.bank());
-        if (named != null) return !named.equals(account);
-        if (banks.length > 0) return false;
-        // With no known agent, it may be the ledger's spelling at a bank that joined later, or any bank's own number.
+        return named != null && !named.equals(account);
+    }
+
+    /// Whether nothing places a party at this bank, and its account reads as one at another: in the ledger's
+    /// spelling at a bank that joined later, or as a number that another bank lists. Any bank may use those numbers
+    /// too, so this contradicts nothing. But a creditor would take the message for its own.
+    public boolean mayBeElsewhere(Party party, int bank) {
+        if (Arrays.stream(banksNamedBy(party)).anyMatch(named -> named >= 0) || namedAlone(party, bank) != null)
+            return false;
         return LEDGER_SPELLING.matcher(party.otherAccount()).matches()
                 || IntStream.range(0, directory.bankCount())
-                        .anyMatch(bank -> directory.accountAt(bank, party.otherAccount()) != null);
+                        .anyMatch(other -> directory.accountAt(other, party.otherAccount()) != null);
     }
 
     /// What a party's account stands for if it is at this bank, whatever its agent says. Null if it is not listed.
@@ -129,7 +135,15 @@ public record Translator(Directory directory, String currency, int decimals, lon
     /// else here.
     private @Nullable AccountId otherAccount(String identifier, int bank) {
         AccountId listed = directory.accountAt(bank, identifier);
-        if (listed != null) return listed;
+        return listed != null ? listed : inLedgerSpelling(identifier);
+    }
+
+    private boolean isListed(Party party, @Nullable AccountId account) {
+        return account != null
+                && (!party.iban().isEmpty() || directory.accountAt(account.bank(), party.otherAccount()) != null);
+    }
+
+    private @Nullable AccountId inLedgerSpelling(String identifier) {
         try {
             return AccountId.parse(identifier, directory::bankNamed);
         } catch (IllegalArgumentException _) {

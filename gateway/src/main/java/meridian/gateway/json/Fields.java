@@ -12,7 +12,7 @@ public final class Fields {
     public static final int MAX_TEXT_LENGTH = 256;
 
     private static final int MAX_DIGITS = 18;
-    private static final List<String> FLAGS = List.of("linked");
+    private static final List<String> FLAGS = List.of("linked", "listed");
 
     private final List<String> names;
     private final @Nullable JsonToken[] kinds;

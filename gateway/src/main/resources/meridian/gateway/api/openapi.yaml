@@ -742,6 +742,12 @@ components:
         identifiers:
           type: string
           description: If its id is the first that is derived from them, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two.
+        other_contents:
+          type: string
+          pattern: "^([0-9a-f]{64}){1,4}$"
+          description: Its content with the element names of other versions of the schema, one after another.
+        version: { type: integer, minimum: 1, maximum: 255, description: "Its schema's version, if it has an element that another version has reshaped." }
+        listed: { type: boolean, description: Whether a row of the directory gave one of its accounts. }
     Error:
       type: object
       additionalProperties: true

@@ -23,23 +23,30 @@ class TranslatorTest {
     /// `$0` and `$1` stand for the names of two banks.
     @ParameterizedTest
     @CsvSource(textBlock = """
-        TESTDEFF, listed, '',    1, 12, false
-        TESTDEF1, listed, '',    1, 12, false
-        TESTDEF1, listed, '',    0, 66, true
-        TESTDEF1, listed, '',    1, 66, true
-        TESTDEF1, '',     $1-12, 0, 66, true
-        TESTDEF1, '',     listed, 0, 66, true
-        TESTDEF1, '',     0042,  0, 66, true
-        TESTDEF1, '',     0042,  1, 13, false
-        TESTDEFF, DE00,   '',    0, 66, true
-        TESTDEFF, DE00,   '',    1, 66, false
-        TESTDEFF, '',     $0-66, 0, 66, true
-        OAKKDEFF, DE00,   '',    0, 66, true
-        TESTDEF1, '',     Oak-1, 0, 66, true
-        TESTDEF1, '',     Elm-1, 0, 66, true
+        TESTDEFF, listed, '',    1, 12, false, false
+        TESTDEF1, listed, '',    1, 12, false, false
+        TESTDEF1, listed, '',    0, 66, true, false
+        TESTDEF1, listed, '',    1, 66, true, false
+        TESTDEF1, '',     $1-12, 0, 66, true, false
+        TESTDEF1, '',     listed, 0, 66, true, false
+        TESTDEF1, '',     0042,  0, 66, false, true
+        TESTDEF1, '',     0042,  1, 13, false, false
+        TESTDEFF, DE00,   '',    0, 66, true, false
+        TESTDEFF, DE00,   '',    1, 66, false, false
+        TESTDEFF, '',     $0-66, 0, 66, true, false
+        OAKKDEFF, DE00,   '',    0, 66, true, false
+        TESTDEF1, '',     Oak-1, 0, 66, true, false
+        TESTDEF1, '',     Elm-1, 0, 66, false, true
         """)
     void eachIdentifierOfAPartyIsComparedByItself(
-            String bic, String iban, String other, int bank, long number, boolean contradicts, @TempDir Path dir)
+            String bic,
+            String iban,
+            String other,
+            int bank,
+            long number,
+            boolean contradicts,
+            boolean isInDoubt,
+            @TempDir Path dir)
             throws IOException {
         Roster roster = Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
                 .roster();
@@ -54,6 +61,7 @@ class TranslatorTest {
         var party = new Message.Party(bic, "", "", filled.apply(iban), filled.apply(other));
 
         assertEquals(contradicts, translator.contradicts(party, new AccountId(bank, number)));
+        assertEquals(isInDoubt, translator.mayBeElsewhere(party, bank));
     }
 
     @Test

@@ -240,7 +240,7 @@ class IsoApiTest {
     }
 
     @Test
-    void anIdThatJsonPaidWithNoSealIsAnotherPayments() throws Exception {
+    void anIdThatJsonPaidIsNeverSettledAndIsRejectedOnlyForOtherTerms() throws Exception {
         UUID id = randomUUID();
         String plain = "{\"id\":\"%s\",\"from\":\"B01-9\",\"to\":\"B02-9\",\"amount\":\"5.00\"}".formatted(id);
         ledger.awaitServing(GATEWAY);
@@ -248,7 +248,7 @@ class IsoApiTest {
                 "applied",
                 ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", plain).field("status"));
 
-        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "5")), "RJCT AM05");
+        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "5")), "PDNG");
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-8", "5")), "RJCT AM05");
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "6")), "RJCT AM05");
         assertEquals("995.00", balance("B01-9"));
@@ -270,9 +270,8 @@ class IsoApiTest {
                             .field("status"));
         }
 
-        assertStatuses(paid, "RJCT AM05", "RJCT AM05");
-        assertStatuses(
-                pacs008("unsealed", rent, rent.replace(">1<", ">3<"), wages), "RJCT AM05", "RJCT AM05", "RJCT AM05");
+        assertStatuses(paid, "PDNG", "PDNG");
+        assertStatuses(pacs008("unsealed", rent, rent.replace(">1<", ">3<"), wages), "PDNG", "RJCT AM05", "PDNG");
         assertEquals("997.00", balance("B01-13"));
     }
 

@@ -137,8 +137,7 @@ class MovedDebtorsTest {
     }
 
     private static void assertSubmits(String expected, String... transactions) throws Exception {
-        Path report = dir.resolve(randomUUID() + ".xml");
-        cluster.run("submit --timeout 60 --report", report, write(transactions));
-        assertEquals(List.of(expected.split(",", -1)), statuses(Files.readString(report)));
+        String report = Messages.reportOn(cluster, dir, pacs008("moved", transactions));
+        assertEquals(List.of(expected.split(",", -1)), statuses(report));
     }
 }

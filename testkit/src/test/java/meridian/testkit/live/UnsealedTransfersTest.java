@@ -52,8 +52,17 @@ class UnsealedTransfersTest {
         cluster.run("pay B01-2 B02-2 5.00 --timeout 60 --id", later).succeeded();
 
         String old = transaction(CompatibilityTest.PAID, "B01-1", "B02-2", "1250");
-        assertEquals(
-                List.of("ACSC", "RJCT AM05"), submit(pacs008("old", old, transaction(later, "B01-2", "B02-2", "5"))));
+        assertEquals(List.of("ACSC", "PDNG"), submit(pacs008("old", old, transaction(later, "B01-2", "B02-2", "5"))));
+    }
+
+    @Test
+    void whatTheFirstReleasePaidIsNotRejectedOnceItsPayeeHasMoved() throws Exception {
+        Files.writeString(
+                cluster.files().dir().resolve("directory.csv"), "type,identifier,target\naccount,payee,B02-9\n");
+        String old = transaction(CompatibilityTest.PAID, "B01-1", "B02-9", "1250");
+
+        assertEquals(List.of("PDNG"), submit(pacs008("old", old.replace("B02-9", "payee"))));
+        assertEquals(List.of("RJCT AM05"), submit(pacs008("old", old)));
     }
 
     @Test
@@ -101,8 +110,6 @@ class UnsealedTransfersTest {
     }
 
     private static List<String> submit(String message) throws Exception {
-        Path report = dir.resolve(randomUUID() + ".xml");
-        cluster.run("submit --timeout 60 --report", report, Files.writeString(dir.resolve("message.xml"), message));
-        return statuses(Files.readString(report));
+        return statuses(Messages.reportOn(cluster, dir, message));
     }
 }

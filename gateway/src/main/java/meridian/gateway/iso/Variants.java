@@ -1,0 +1,23 @@
+package meridian.gateway.iso;
+
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.protocol.crypto.Hash;
+
+/// What else the same transaction may have been when it was first sent.
+///
+/// @param contents its content with the element names of other [Versions], where that differs
+/// @param version 0, or its schema's if it has an element whose content in another version cannot be worked out
+/// @param isListed whether a row of the directory gave one of its accounts, so that it may have had others
+public record Variants(List<Hash> contents, int version, boolean isListed) {
+    public static final Variants NONE = new Variants(List.of(), 0, false);
+
+    /// The content as it was written, and then the others.
+    public List<Hash> after(Hash written) {
+        return Stream.concat(Stream.of(written), contents.stream()).toList();
+    }
+
+    Variants listed() {
+        return new Variants(contents, version, true);
+    }
+}
