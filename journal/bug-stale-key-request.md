@@ -8,8 +8,19 @@
 
 **Fix.** The request is a new act that names the node's last executed block, and execution refuses it after 4 s, as it does an attestation. The undated act still executes, since old blocks hold it. Members also drop a sender's pooled acts when it disconnects, which covers a quick restart and ledger time that stands still. It costs a wiped node some time: it must be within 4 s of the ledger before its key is ordered. It could not vote sooner anyway.
 
-Having a member refuse to vote for a block that replaces its key was considered and dropped. Such a block can be inherited, and a local condition on an inherited block stops the ledger for good. A request that a quorum orders while it is fresh still takes effect, and the empty folder then holds the key in force.
+A model-run test of that fix showed the same for a request that was only proposed when the quorum went. The next view must keep that block, and the request is judged by the block's time. A leader goes on proposing until it misses its quorum, and a liar can date a block back, so this needed no quorum at any time in the empty node's life.
 
-**Still open.** A model-run test of this fix showed the same for a request that was only proposed when the quorum went. The next view must keep that block, and the request is judged by the block's time. The window is one block. A cure takes two steps, in which the fresh key confirms in a later block.
+So a member's key now takes two acts. The first is a notice, which changes no key. The process asks in earnest only after it has executed its own notice. A fenced member does not vote, so the others were then a quorum without it. The notice names the process by a random number, or one that took effect after the volume's return would serve a second start from the same empty folder. It costs a fenced member one more block and up to 300 ms.
 
-**Test.** `StaleKeyRequestTest`. Its first four cases failed before, and the last is expected to fail.
+Having a member refuse to vote for a block that replaces its key was considered and dropped. Such a block can be inherited, and a local condition on an inherited block stops the ledger for good.
+
+**What no design can cure.** The same stop follows if the others were a quorum, went on to grant the key, and then lost f of their number before the volume returned. More steps only move that moment. Take members A, B, C and M.
+
+1. A wiped M must get a key from A, B and C alone, and then vote with it.
+2. In one run they grant it. A, C and the new key then certify a block, while nothing more reaches B. C goes down, and M returns with its old volume.
+3. In another, C goes down just before its own part in the grant, and the new key never votes.
+4. If A lies, B and the old volume see the same in both runs. If the three go on in the second, they fork the first.
+
+So once B has done its part, the old volume is an old disk, and with C that makes f+1 faults. Nothing is lost: the ledger resumes when C returns, or when M starts from the folder that holds the new key. The argument forces this only from B's last message of the grant. Here it begins two trips earlier, when the second act is proposed, since a view keeps the blocks that may have an early certificate.
+
+**Test.** `StaleKeyRequestTest`. The case of a proposed request failed before the notice. The last case shows what has no cure, and is expected to fail.

@@ -59,7 +59,12 @@ public sealed interface Act extends Writable {
     /// [Attestation] does, since the node may find its old record again, and lose the fresh key.
     record DatedVotingKey(Dated dated, Signature signature) implements Act {
         /// The request, and the last block that the node had executed.
-        public record Dated(NewVotingKey.Request request, Moment executed) implements Signable {
+        ///
+        /// @param run drawn by the process that asks, so that the notice of an earlier one does not count
+        /// @param isNotice whether it only announces the key. A member asks in earnest once it has executed that, and
+        ///     so only if the others were a quorum without it.
+        public record Dated(NewVotingKey.Request request, Moment executed, long run, boolean isNotice)
+                implements Signable {
             @Override
             public String purpose() {
                 return "new-voting-key/2";
@@ -67,12 +72,13 @@ public sealed interface Act extends Writable {
 
             @Override
             public void write(Writer out) {
-                out.put(request).put(executed);
+                out.put(request).put(executed).i64(run).bool(isNotice);
             }
         }
 
         static DatedVotingKey read(Reader in) {
-            return new DatedVotingKey(new Dated(NewVotingKey.Request.read(in), Moment.read(in)), Signature.read(in));
+            var dated = new Dated(NewVotingKey.Request.read(in), Moment.read(in), in.i64(), in.bool());
+            return new DatedVotingKey(dated, Signature.read(in));
         }
 
         @Override

@@ -19,6 +19,10 @@ record Deadlines(SortedMap<String, Long> byName) implements Writable {
         return byName.containsKey(name);
     }
 
+    boolean isAhead(String name, long now) {
+        return fullAt(name, now) > now;
+    }
+
     Deadlines with(String name, long deadline, long now) {
         var kept = new TreeMap<>(byName);
         kept.values().removeIf(other -> other < now);

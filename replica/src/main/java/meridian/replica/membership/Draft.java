@@ -41,6 +41,12 @@ final class Draft {
         this.enactments = records.enactments();
     }
 
+    /// For trying a rule without its effect.
+    Draft copy() {
+        var records = new MembershipRecords(answerable, allowances, executed, rules, enactments);
+        return new Draft(domain, roster, records, now, view, proposer);
+    }
+
     void spend(String allowance, int burst, long refillTicks) {
         allowances = allowances.spend(allowance, burst, refillTicks, now.ticks());
     }

@@ -1,5 +1,6 @@
 package meridian.replica.membership;
 
+import java.util.random.RandomGenerator;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.System.Logger.Level;
@@ -65,6 +66,7 @@ public final class Membership implements Part {
 
     private final Loop loop;
     private final Network network;
+    private final RandomGenerator random;
     private final SigningDomain domain;
     private final String self;
     private final Signer identity;
@@ -77,12 +79,14 @@ public final class Membership implements Part {
 
     private volatile @Nullable Current current;
     private volatile SeatReport report = SeatReport.CALM;
+    private @Nullable Long run;
     private long ticks;
     private long ticksWanting;
 
     public Membership(Platform platform, SigningDomain domain, String self, Signer identity, VotingKeys keys) {
         this.loop = platform.loop("membership");
         this.network = platform.network();
+        this.random = platform.random();
         this.domain = domain;
         this.self = self;
         this.identity = identity;
@@ -283,7 +287,9 @@ public final class Membership implements Part {
         if (fresh == null || replaced == null || fresh.equals(replaced)) return;
         var request = new Act.NewVotingKey.Request(
                 self, replaced, new ProvenKey(fresh, keys.provePossession(new ProvenKey.Claim(self))));
-        var dated = new Act.DatedVotingKey.Dated(request, now.executed());
+        if (run == null) run = random.nextLong();
+        boolean isNotice = now.state().needsNotice(request, run, now.next());
+        var dated = new Act.DatedVotingKey.Dated(request, now.executed(), run, isNotice);
         offer(new Act.DatedVotingKey(dated, domain.sign(identity, dated)).toBytes(), now.roster());
     }
 

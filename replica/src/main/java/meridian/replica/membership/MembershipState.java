@@ -1,5 +1,6 @@
 package meridian.replica.membership;
 
+import meridian.protocol.crypto.PublicKey;
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.act.Act;
@@ -83,6 +84,10 @@ public final class MembershipState implements Writable {
 
     boolean counts(Wait.Signed signed, Moment now) {
         return StandstillRules.counts(signed, records, roster, now, domain);
+    }
+
+    boolean needsNotice(Act.NewVotingKey.Request request, long run, Moment now) {
+        return SeatRules.needsNotice(roster, records.allowances(), request, run, now);
     }
 
     LostSeats lostSeats(Moment now) {

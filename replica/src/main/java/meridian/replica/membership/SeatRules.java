@@ -1,5 +1,7 @@
 package meridian.replica.membership;
 
+import meridian.protocol.act.Moment;
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.partitioningBy;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -30,6 +32,8 @@ final class SeatRules {
 
     private static final long KEY_REFILL_TICKS = 30_000;
 
+    private static final long NOTICE_TICKS = 30_000;
+
     private SeatRules() {}
 
     /// A standby of a bank with no seat takes one if (1) it and 2f other members of the new committee freshly attest
@@ -54,10 +58,29 @@ final class SeatRules {
         return new Enactment.Swapped(leaving.name(), joining.name(), complaint);
     }
 
-    static Enactment.Deed datedVotingKey(Draft draft, Act.DatedVotingKey act) {
-        long ageTicks = draft.now.ticks() - act.dated().executed().ticks();
+    /// A block that was only proposed can outlast any outage, and the process that asked. So a member's key takes two
+    /// acts, and the first changes no key. That one is not listed.
+    static Enactment.@Nullable Deed datedVotingKey(Draft draft, Act.DatedVotingKey act) {
+        Act.DatedVotingKey.Dated dated = act.dated();
+        Act.NewVotingKey.Request request = dated.request();
+        long ageTicks = draft.now.ticks() - dated.executed().ticks();
         require(ageTicks <= Attestation.FRESH_TICKS, "the request for a new key is stale");
-        return newVotingKey(draft, act.dated().request(), act.dated(), act.signature());
+        boolean needsNotice = needsNotice(draft.roster, draft.allowances, request, dated.run(), draft.now);
+        require(dated.isNotice() == needsNotice, needsNotice ? "the key has had no notice" : "the key needs no notice");
+        if (!needsNotice) return newVotingKey(draft, request, dated, act.signature());
+        draft.spend("key notices of " + request.node(), 2 * KEY_BURST, KEY_REFILL_TICKS / 2);
+        var _ = newVotingKey(draft.copy(), request, dated, act.signature());
+        long nowTicks = draft.now.ticks();
+        draft.allowances = draft.allowances.with(noticeOf(request, dated.run()), nowTicks + NOTICE_TICKS, nowTicks);
+        return null;
+    }
+
+    static boolean needsNotice(Roster roster, Deadlines allowances, Act.NewVotingKey.Request request, long run, Moment now) {
+        return roster.isSeated(request.node()) && !allowances.isAhead(noticeOf(request, run), now.ticks());
+    }
+
+    private static String noticeOf(Act.NewVotingKey.Request request, long run) {
+        return "notice of " + request.fresh().key() + " in " + run;
     }
 
     /// @param signed the request, with its date if it has one

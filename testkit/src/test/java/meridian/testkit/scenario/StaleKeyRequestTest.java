@@ -1,5 +1,12 @@
 package meridian.testkit.scenario;
 
+import meridian.testkit.simulation.disk.Volume;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.act.Act;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -57,15 +64,56 @@ class StaleKeyRequestTest {
 
     /// The next view must keep that block, and in it the request is fresh for ever.
     @Test
-    @KnownBug("it lost its key")
     void norDoesItLoseItsKeyToARequestThatWasProposedJustAsTheQuorumWent() {
+        loseTheQuorumAt(_ -> true);
+    }
+
+    /// A leader goes on proposing for a moment after its quorum has gone, so no request must exist then.
+    @Test
+    void withNoQuorumOfTheOthersItOnlyGivesNoticeThoughAnEarlierStartsNoticeTookEffect() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        SimNode member = consortium.members().get(1);
+        consortium.network().alter(sent -> {
+            if (!(sent.message() instanceof OfferAct offer)) return List.of(sent.message());
+            requests.add(offer);
+            return isNotice(offer.act()) ? List.of(offer) : List.of();
+        });
+        member.wipe();
+        member.start();
+        consortium.await("it asks in earnest", () -> !requests.stream().allMatch(offer -> isNotice(offer.act())));
+        consortium.runFor(ofSeconds(1));
+        member.kill();
+        consortium.members().getLast().kill();
+        consortium.runFor(ofSeconds(1));
+        requests.clear();
+
+        member.start();
+        consortium.runFor(ofSeconds(10));
+
+        assertFalse(requests.isEmpty());
+        assertTrue(requests.stream().allMatch(offer -> isNotice(offer.act())));
+    }
+
+    /// The others were a quorum, and for all that two of them know the new key has voted. No design has a cure: see the
+    /// journal.
+    @Test
+    @KnownBug("it lost its key")
+    void norToOneThatAQuorumOfTheOthersHadBegunToGrant() {
+        loseTheQuorumAt(act -> !isNotice(act));
+    }
+
+    private static boolean isNotice(Bytes act) {
+        return Act.fromBytes(act) instanceof Act.DatedVotingKey key && key.dated().isNotice();
+    }
+
+    private static void loseTheQuorumAt(Predicate<Bytes> act) {
         Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
         SimNode member = consortium.members().get(1);
         SimNode last = consortium.members().getLast();
         var proposed = new ArrayList<Proposal>();
         consortium.network().drop(sent -> sent.isFrom(last) && !proposed.isEmpty());
         consortium.network().tap((_, message) -> {
-            if (message instanceof Proposal it && !it.header().acts().isEmpty()) proposed.add(it);
+            if (message instanceof Proposal it && it.header().acts().stream().anyMatch(act)) proposed.add(it);
         });
         member.kill();
         var volume = member.disk().copy();
@@ -82,6 +130,7 @@ class StaleKeyRequestTest {
 
         consortium.runFor(ofSeconds(3));
         assertTrue(member.holdsKeyInForce(), "it lost its key");
+        consortium.within(Plots.PROMISED).awaitService();
     }
 
     private SimNode missItsVolumeOnce(Consortium consortium, int awayMillis) {
