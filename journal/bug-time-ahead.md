@@ -19,13 +19,12 @@ block, which is 200 times too slowly on an idle ledger.
   by the shortest of f+1 such waits. No earlier release could sign one, so old blocks replay as they did.
 - The alarm `time_ahead`.
 
-**Tests.** `TimeAheadTest`, `StandstillRulesTest`, `ReportsTest`, `ExpiryTest` and `TimeAlarmTest`.
+**Tests.** `TimeAheadTest`, `StandstillsTest`, `ReportsTest`, `ExpiryTest` and `TimeAlarmTest`.
 
 **Cost.** While time stands still and an allowance is in use, a block holds an act about every two seconds, and its transfers take five
 trips. Lying leaders who hold time back for over 5 s could have that stretch counted twice.
 
-**What is left.** Attestations, requests for keys and a standby's probation still age by ticks. So while time stands still, a swap that
-was signed can be ordered for 4,000 blocks, and seats are not spread for crowding until much later.
+**What is left.** This fix missed [a liar's short waits](bug-zero-wait.md) and [other uses of ledger time](bug-share-in-standstill.md).
 
 **Not chosen.** Dating a report by the later of the clock and its certificate fails for the bank that has lost every disk. Empty blocks
 at full speed would refill four times too slowly, and fill the disks.

@@ -26,7 +26,8 @@ public sealed interface Act extends Writable {
                 .with(4, Governance.class, Governance::read)
                 .with(5, Restart.class, in -> new Restart(in.list(Committee.MAX_SIZE, Restart.Seat::read)))
                 .with(6, DatedVotingKey.class, DatedVotingKey::read)
-                .with(7, Standstill.class, in -> new Standstill(in.list(Committee.MAX_SIZE, Wait.Signed::read)));
+                .with(7, Standstill.class, in -> new Standstill(Word.readAll(in, Wait::read)))
+                .with(8, Reprieve.class, in -> new Reprieve(Names.read(in), Word.readAll(in, Plea::read)));
 
         private Encoding() {}
     }
@@ -117,10 +118,18 @@ public sealed interface Act extends Writable {
     }
 
     /// Refills the allowances by the time that f+1 members have waited while ledger time stood still.
-    record Standstill(List<Wait.Signed> waits) implements Act {
+    record Standstill(List<Word.Signed<Wait>> waits) implements Act {
         @Override
         public void write(Writer out) {
             out.list(waits);
+        }
+    }
+
+    /// Lets a bank that has used up its epochs take one more key or seat, which the committee needs.
+    record Reprieve(String bank, List<Word.Signed<Plea>> pleas) implements Act {
+        @Override
+        public void write(Writer out) {
+            out.text(bank).list(pleas);
         }
     }
 

@@ -1,5 +1,7 @@
 package meridian.protocol.message;
 
+import meridian.protocol.act.Plea;
+import meridian.protocol.act.Word;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Wait;
 import meridian.protocol.wire.Variants;
@@ -10,7 +12,8 @@ import meridian.protocol.wire.Writer;
 public sealed interface MembershipMessage extends Message {
     Variants<MembershipMessage> VARIANTS = new Variants<MembershipMessage>("membership message")
             .with(1, Attested.class, in -> new Attested(Attestation.Signed.read(in)))
-            .with(2, Waited.class, in -> new Waited(Wait.Signed.read(in)));
+            .with(2, Waited.class, in -> new Waited(Word.Signed.read(in, Wait::read)))
+            .with(3, Pleaded.class, in -> new Pleaded(Word.Signed.read(in, Plea::read)));
 
     /// A member that wants a swap sends this to the other members and to the standbys, who answer with their own.
     record Attested(Attestation.Signed attestation) implements MembershipMessage {
@@ -25,7 +28,19 @@ public sealed interface MembershipMessage extends Message {
         }
     }
 
-    record Waited(Wait.Signed signed) implements MembershipMessage {
+    record Pleaded(Word.Signed<Plea> signed) implements MembershipMessage {
+        @Override
+        public Lane lane() {
+            return Lane.VOTES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(signed);
+        }
+    }
+
+    record Waited(Word.Signed<Wait> signed) implements MembershipMessage {
         @Override
         public Lane lane() {
             return Lane.VOTES;

@@ -22,6 +22,11 @@ public record LogUsage(long bytes, long second) implements Writable {
         return new LogUsage(bytesAt(timeMs, bytesPerDay) + addedBytes, timeMs / 1000);
     }
 
+    /// As if it had been counted so much earlier.
+    public LogUsage earlierBy(long seconds) {
+        return new LogUsage(bytes, Math.max(0, second - seconds));
+    }
+
     static LogUsage read(Reader in) {
         return new LogUsage(in.u64(), in.u64());
     }

@@ -35,8 +35,8 @@ final class BlockFetcher {
     /// After this long, the core and standby nodes that have not answered a probe are taken to be down.
     private static final int CANVASS_PATIENCES = 6;
 
-    /// A height that was known to be certified at some time, and this node's ledger time then.
-    private record Due(long height, long sinceNanos, long ownTimeMillis) {}
+    /// A height that was known to be certified at some time, and this node's height and ledger time then.
+    private record Due(long height, long sinceNanos, long ownHeight, long ownTimeMillis) {}
 
     private final Context context;
     private final Loop loop;
@@ -53,6 +53,8 @@ final class BlockFetcher {
     private volatile boolean nextBlockIsGone;
     private volatile boolean yieldsToTransfer;
     private @Nullable Due due;
+    private Target earlier = Target.NONE;
+    private long earlierNanos;
     private long firstLackNanos;
     private long fetchedHeight;
     private long askedNanos;
@@ -70,6 +72,7 @@ final class BlockFetcher {
         this.verifier = new RunVerifier(context);
         this.timeouts = new Timeouts(context);
         this.progressNanos = loop.nanoTime();
+        this.earlierNanos = progressNanos;
     }
 
     /// Any thread.
@@ -185,6 +188,11 @@ final class BlockFetcher {
     }
 
     void tick() {
+        if (loop.nanoTime() - earlierNanos >= Target.FAR.toNanos()) {
+            target = target.after(earlier);
+            earlier = target;
+            earlierNanos = loop.nanoTime();
+        }
         if (!target.isFarAheadOf(context.status()) && !isStalled()) timeouts.reset();
         judgeSource();
         Peer.Node current = source;
@@ -274,14 +282,15 @@ final class BlockFetcher {
         if (due != null && (due.height() <= reachedHeight() || runsInFlight > 1 || yieldsToTransfer)) due = null;
         Peer.Node current = source;
         if (due != null && current != null && loop.nanoTime() - due.sinceNanos() >= allowanceNanos()) {
-            long gainedNanos = Duration.ofMillis(Math.min(status.certifiedTimeMillis() - due.ownTimeMillis(), 1 << 30))
-                    .toNanos();
+            long gainedMillis = Target.millisFor(
+                    status.certifiedHeight() - due.ownHeight(), status.certifiedTimeMillis() - due.ownTimeMillis());
+            long gainedNanos = Duration.ofMillis(Math.min(gainedMillis, 1 << 30)).toNanos();
             double speed = isWatcher() ? WATCHER_BRISK_SPEED : BRISK_SPEED;
             if (gainedNanos < speed * (loop.nanoTime() - due.sinceNanos())) timeOut(current);
             due = null;
         }
         if (due == null && target.height() > reachedHeight()) {
-            due = new Due(target.height(), loop.nanoTime(), status.certifiedTimeMillis());
+            due = new Due(target.height(), loop.nanoTime(), status.certifiedHeight(), status.certifiedTimeMillis());
         }
     }
 

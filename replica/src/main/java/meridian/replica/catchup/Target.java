@@ -1,17 +1,28 @@
 package meridian.replica.catchup;
 
+import meridian.replica.timing.Timing;
+import meridian.replica.timing.Span;
 import java.time.Duration;
 import meridian.protocol.vote.Commit;
 import meridian.replica.follower.FollowerStatus;
 
 /// The highest commit that this node has seen a valid certificate for. No peer's word can raise it.
-record Target(long epoch, long height, long timeMillis) {
-    static final Target NONE = new Target(0, 0, 0);
+///
+/// @param overdueHeight one that has been known to be certified for at least [#FAR]
+record Target(long epoch, long height, long timeMillis, long overdueHeight) {
+    static final Target NONE = new Target(0, 0, 0, 0);
 
-    private static final long FAR_MILLIS = Duration.ofSeconds(2).toMillis();
+    static final Duration FAR = Duration.ofSeconds(2);
 
     Target raisedTo(Commit certified) {
-        return isBelow(certified) ? new Target(certified.epoch(), certified.height(), certified.timeMillis()) : this;
+        if (!isBelow(certified)) return this;
+        long overdue = Math.min(overdueHeight, certified.height());
+        return new Target(certified.epoch(), certified.height(), certified.timeMillis(), overdue);
+    }
+
+    /// @param earlier what the target was at least [#FAR] ago
+    Target after(Target earlier) {
+        return new Target(epoch, height, timeMillis, Math.min(height, earlier.height));
     }
 
     /// After a restart, a later epoch may have a lower height.
@@ -20,10 +31,20 @@ record Target(long epoch, long height, long timeMillis) {
     }
 
     boolean isFarAheadOf(Commit commit) {
-        return height > commit.height() && timeMillis - commit.timeMillis() > FAR_MILLIS;
+        return isFarAheadOf(commit.height(), commit.timeMillis());
     }
 
     boolean isFarAheadOf(FollowerStatus status) {
-        return height > status.certifiedHeight() && timeMillis - status.certifiedTimeMillis() > FAR_MILLIS;
+        return isFarAheadOf(status.certifiedHeight(), status.certifiedTimeMillis());
+    }
+
+    /// How long so many blocks took. Wrong clocks can hold ledger time still, and each then counts for the usual interval.
+    static long millisFor(long blocks, long ledgerMillis) {
+        return ledgerMillis == 0 ? blocks * Timing.DEFAULT.millis(Span.BLOCK_INTERVAL) : ledgerMillis;
+    }
+
+    private boolean isFarAheadOf(long otherHeight, long otherMillis) {
+        if (otherMillis == timeMillis && otherHeight < overdueHeight) return true;
+        return height > otherHeight && millisFor(height - otherHeight, timeMillis - otherMillis) > FAR.toMillis();
     }
 }

@@ -1,5 +1,7 @@
 package meridian.replica.follower;
 
+import meridian.replica.timing.Timing;
+import meridian.replica.timing.Span;
 import java.time.Duration;
 import meridian.protocol.roster.Role;
 
@@ -44,6 +46,7 @@ final class SnapshotSchedule {
         // Wrong clocks can hold ledger time still for any length of time, and the replay must stay bounded then too.
         boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
         if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
+        if (ledgerMillis == timeMillis) settledMillis -= Timing.DEFAULT.millis(Span.BLOCK_INTERVAL);
         timeMillis = ledgerMillis;
         long putOff = catchingUp ? UNITS_WHILE_CATCHING_UP : ledgerMillis < settledMillis ? UNITS_AFTER_OUTAGE : 0;
         if (!ticked || work - frozenWork < putOff * unit) return false;

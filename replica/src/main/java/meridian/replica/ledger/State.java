@@ -85,6 +85,7 @@ final class State {
 
     void adopt(MembershipState next) {
         if (next.hash().equals(membership.hash())) return;
+        rules.waited(membership.waitedMillis(), next.waitedMillis());
         membership = next;
         bankNames = namesOf(next.roster());
         rules.coverBanks(bankNames.leaves());

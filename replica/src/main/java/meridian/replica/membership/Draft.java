@@ -66,7 +66,11 @@ final class Draft {
     }
 
     LostSeats lostSeats() {
-        return new LostSeats(enactments, roster.parameters(), now);
+        return new LostSeats(enactments, roster.parameters(), standstills(), now);
+    }
+
+    Standstills standstills() {
+        return new Standstills(allowances);
     }
 
     /// Gives a seat to another node, or to the same node with another key, which ends the epoch at this block.

@@ -17,12 +17,18 @@ import meridian.protocol.roster.Roster;
 /// Only the f banks that are deepest in debt are held to it. Otherwise a bad day could bar every standby, and a dead
 /// member would keep its seat. A liar gains only what the honest bank that fails most has used.
 ///
+/// Nor does it leave a seat without a vote. If nobody replaces such a member, the others plead, and a bank that could
+/// fill the seat gets a reprieve for one epoch.
+///
 /// @param deadlines all the ledger's rate limits, of which this is one for each bank
 record EpochAllowance(Deadlines deadlines, Roster roster, long nowTicks) {
     static final int BURST = 12;
     static final long REFILL_TICKS = Duration.ofHours(6).toMillis();
 
+    private static final long REPRIEVE_TICKS = 60_000;
+
     boolean isUsedUp(Bank bank) {
+        if (deadlines.isAhead(reprieveOf(bank), nowTicks)) return false;
         if (deadlines.allows(nameFor(bank), BURST, REFILL_TICKS, nowTicks)) return false;
         return roster.banks().stream()
                 .sorted(Comparator.comparingLong((Bank other) -> deadlines.fullAt(nameFor(other), nowTicks))
@@ -39,11 +45,25 @@ record EpochAllowance(Deadlines deadlines, Roster roster, long nowTicks) {
     }
 
     Deadlines chargedTo(Bank bank) {
-        return deadlines.charge(nameFor(bank), REFILL_TICKS, nowTicks);
+        return deadlines.without(reprieveOf(bank)).charge(nameFor(bank), REFILL_TICKS, nowTicks);
+    }
+
+    /// Lasts until the bank is next charged, or for a minute.
+    Deadlines reprieving(Bank bank) {
+        return deadlines.with(reprieveOf(bank), nowTicks + REPRIEVE_TICKS, nowTicks);
+    }
+
+    /// How many epochs it has ended beyond its allowance.
+    long debtOf(Bank bank) {
+        return Math.max(0, Math.ceilDiv(deadlines.fullAt(nameFor(bank), nowTicks) - nowTicks, REFILL_TICKS) - BURST);
     }
 
     Deadlines restoredTo(Bank bank) {
         return deadlines.without(nameFor(bank));
+    }
+
+    private static String reprieveOf(Bank bank) {
+        return "reprieve of " + bank.name();
     }
 
     private static String nameFor(Bank bank) {

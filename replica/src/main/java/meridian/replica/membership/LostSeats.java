@@ -19,18 +19,16 @@ final class LostSeats {
     /// A restart cures an outage, but seldom slowness or wrong results.
     private static final int STRIKES_FOR_BAD_WORK = 4;
 
-    private record Losses(long lastTicks, int strikes) {}
+    private record Losses(long ageTicks, int strikes) {}
 
     private final Map<String, Long> lastHeights = new HashMap<>();
     private final Map<String, Losses> failures = new HashMap<>();
     private final long firstProbationTicks;
-    private final long nowTicks;
 
-    LostSeats(List<Enactment> enactments, Parameters parameters, Moment now) {
+    LostSeats(List<Enactment> enactments, Parameters parameters, Standstills standstills, Moment now) {
         firstProbationTicks = parameters.get(Parameter.ABSENCE_MILLIS);
-        nowTicks = now.ticks();
         for (Enactment enactment : enactments) {
-            if (enactment.deed() instanceof Enactment.Swapped swapped) add(swapped, enactment.at());
+            if (enactment.deed() instanceof Enactment.Swapped swapped) add(swapped, enactment.at(), standstills.ageTicks(enactment.at(), now));
         }
     }
 
@@ -42,18 +40,18 @@ final class LostSeats {
     boolean isOnProbation(String node) {
         Losses losses = failures.get(node);
         return losses != null
-                && nowTicks - losses.lastTicks() < firstProbationTicks << Math.min(losses.strikes() - 1, MAX_DOUBLINGS);
+                && losses.ageTicks() < firstProbationTicks << Math.min(losses.strikes() - 1, MAX_DOUBLINGS);
     }
 
-    private void add(Enactment.Swapped swapped, Moment at) {
+    private void add(Enactment.Swapped swapped, Moment at, long ageTicks) {
         lastHeights.put(swapped.leaving(), at.height());
         Complaint complaint = swapped.complaint();
         int strikes = complaint == null ? 1 : strikesFor(complaint.reason());
-        if (strikes == 0 || nowTicks - at.ticks() > REMEMBERED_TICKS) return;
+        if (strikes == 0 || ageTicks > REMEMBERED_TICKS) return;
         failures.merge(
                 swapped.leaving(),
-                new Losses(at.ticks(), strikes),
-                (earlier, last) -> new Losses(last.lastTicks(), earlier.strikes() + last.strikes()));
+                new Losses(ageTicks, strikes),
+                (earlier, last) -> new Losses(last.ageTicks(), earlier.strikes() + last.strikes()));
     }
 
     private static int strikesFor(Complaint.Reason reason) {

@@ -38,11 +38,12 @@ final class MemberWatch {
     private volatile SortedMap<String, Long> lagMillis = Collections.emptySortedMap();
     private long lookedNanos;
     private boolean isAtEase;
+    private boolean hasJoinedIn;
 
     /// @param maxStep the most that one look may count; a longer gap is this node's own pause
-    /// @param startedMillis when this process started, by its wall clock
-    MemberWatch(SigningDomain domain, String self, Duration maxStep, long startedMillis) {
-        this.own = new OwnResults(startedMillis);
+    /// @param startedNanos when this process started
+    MemberWatch(SigningDomain domain, String self, Duration maxStep, long startedNanos) {
+        this.own = new OwnResults(startedNanos);
         this.domain = domain;
         this.self = self;
         this.maxStepNanos = maxStep.toNanos();
@@ -72,8 +73,8 @@ final class MemberWatch {
     }
 
     /// Call from one thread, which may be any.
-    void executed(Commit commit, int blockBytes, long nowNanos) {
-        own.follow(commit);
+    void executed(Commit commit, int blockBytes, long nowNanos, long wallMillis) {
+        own.follow(commit, nowNanos, wallMillis);
         if (!others.isEmpty()) own.add(commit, blockBytes, nowNanos);
     }
 
@@ -83,9 +84,11 @@ final class MemberWatch {
         long elapsedNanos = Math.clamp(nowNanos - lookedNanos, 0, maxStepNanos);
         lookedNanos = nowNanos;
         own.takeIn();
-        long resumedHeight = own.takeResumedHeight();
+        // Until it has joined in, a process that cannot tell allows for an outage.
+        long resumedHeight = Math.max(own.takeResumedHeight(), hasJoinedIn ? 0 : own.heightAfterUnseenOutage());
         if (resumedHeight != 0) others.values().forEach(conduct -> conduct.resumedAt(resumedHeight));
         others.values().forEach(conduct -> conduct.review(own, domain));
+        hasJoinedIn |= others.values().stream().anyMatch(Conduct::hasSigned);
         boolean isKeepingUp = isKeepingUp(roster.committee(), nowNanos);
         boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
         isAtEase = isKeepingUp && !isBurst && alongside(nowNanos) == others.size();

@@ -1,5 +1,7 @@
 package meridian.replica.membership;
 
+import meridian.protocol.act.Word;
+import meridian.protocol.act.Plea;
 import java.util.random.RandomGenerator;
 import static java.util.Objects.requireNonNull;
 
@@ -59,6 +61,10 @@ public final class Membership implements Part {
             return state.roster();
         }
 
+        long epoch() {
+            return roster().committee().epoch();
+        }
+
         Moment next() {
             return new Moment(executed.height() + 1, executed.timeMillis());
         }
@@ -73,7 +79,9 @@ public final class Membership implements Part {
     private final VotingKeys keys;
     private final MemberWatch watch;
     private final SwapPlanner planner;
-    private final StandstillWatch standstill;
+    private final StandstillWatch standstill = new StandstillWatch();
+    private final Words<Wait> waits = new Words<>();
+    private final Words<Plea> pleas = new Words<>();
     /// At most one unread attestation from each node, however fast it sends them.
     private final Map<String, Attestation.Signed> unread = Collections.synchronizedSortedMap(new TreeMap<>());
 
@@ -91,9 +99,8 @@ public final class Membership implements Part {
         this.self = self;
         this.identity = identity;
         this.keys = keys;
-        this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.wallMillis());
+        this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.nanoTime());
         this.planner = new SwapPlanner(domain);
-        this.standstill = new StandstillWatch(self);
     }
 
     @Override
@@ -109,8 +116,8 @@ public final class Membership implements Part {
                 && signed.statement().node().equals(name)) {
             unread.put(name, signed);
         }
-        if (message instanceof MembershipMessage.Waited(var signed)
-                && signed.statement().node().equals(name)) standstill.add(signed);
+        if (message instanceof MembershipMessage.Waited(var signed)) waits.add(name, signed);
+        if (message instanceof MembershipMessage.Pleaded(var signed)) pleas.add(name, signed);
     }
 
     /// Call from one thread, after each block and after loading a state.
@@ -120,7 +127,7 @@ public final class Membership implements Part {
         Committee committee = state.roster().committee();
         if (before == null || before.roster().committee().epoch() != committee.epoch())
             enterSoon(committee, commit.height());
-        watch.executed(commit, blockBytes, loop.nanoTime());
+        watch.executed(commit, blockBytes, loop.nanoTime(), loop.wallMillis());
         if (before != null && !before.state().hash().equals(state.hash()))
             logSoon(before.executed().height(), state);
     }
@@ -194,13 +201,28 @@ public final class Membership implements Part {
         if (ticks++ % TICKS_PER_ROUND == 0) offerFreshKey(now);
     }
 
+    /// By the longest waits, so that liars cannot shorten the refill.
     private void refillAllowances(Current now) {
-        standstill.look(now, loop.nanoTime()).ifPresent(wait -> {
-            var signed = new Wait.Signed(wait, domain.sign(identity, wait));
-            standstill.add(signed);
+        standstill.look(now.executed(), now.state().waitedMillis(), loop.nanoTime()).ifPresent(totalMillis -> {
+            var signed = Word.Signed.by(identity, new Wait(self, now.epoch(), totalMillis), domain);
+            waits.add(self, signed);
             network.broadcast(members(now.roster()), new MembershipMessage.Waited(signed));
-            standstill.plan(now).ifPresent(act -> offer(act.toBytes(), now.roster()));
+            var longestFirst = Comparator.comparingLong(Wait::totalMillis).reversed();
+            waits.enough(now.state().standstills()::isNews, longestFirst, now.state())
+                    .ifPresent(enough -> offer(new Act.Standstill(enough).toBytes(), now.roster()));
         });
+    }
+
+    private void pleadFor(List<String> banks, Current now) {
+        if (banks.isEmpty()) return;
+        var signed = Word.Signed.by(identity, new Plea(self, now.epoch(), now.executed(), banks), domain);
+        pleas.add(self, signed);
+        network.broadcast(members(now.roster()), new MembershipMessage.Pleaded(signed));
+        var newestFirst = Comparator.comparingLong((Plea plea) -> -plea.executed().height());
+        for (String bank : banks) {
+            pleas.enough(plea -> SeatRules.isFor(plea, bank, now.state().standstills(), now.next()), newestFirst, now.state())
+                    .ifPresent(enough -> offer(new Act.Reprieve(bank, enough).toBytes(), now.roster()));
+        }
     }
 
     private List<Attestation.Signed> takeUnread() {
@@ -227,12 +249,14 @@ public final class Membership implements Part {
         publish(new SeatReport(
                 complaints, ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(), ready, watch.lagMillis()));
         offerSwap(now, SwapPlanner.replacements(leaving, ready, now.state(), now.next()));
+        Duration overdue = TICK.multipliedBy(ticksWanting - TICKS_BEFORE_ALARM);
+        pleadFor(planner.heldBack(complaints, overdue, now.state(), now.next()), now);
     }
 
     /// Asks the standbys that are better placed whether they are ready, and complains of crowding once one stays so.
     private void spreadSeats(Current now, boolean isAtEase) {
         List<Move> wanted = isAtEase ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
-        List<Move> steady = planner.steady(wanted, now.roster(), now.next());
+        List<Move> steady = planner.steady(wanted, now.state(), now.next());
         if (wanted.isEmpty()) return;
         var complaints = steady.stream()
                 .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))
@@ -274,7 +298,7 @@ public final class Membership implements Part {
     private void attest(Current now, List<Complaint> complaints, List<Peer.Node> audience) {
         PublicKey votingKey = keys.usable();
         if (votingKey == null) return;
-        var statement = new Attestation(self, now.roster().committee().epoch(), now.executed(), votingKey, complaints);
+        var statement = new Attestation(self, now.epoch(), now.executed(), votingKey, complaints);
         Attestation.Signed signed = statement.signedBy(identity, domain);
         planner.add(signed);
         network.broadcast(audience, new MembershipMessage.Attested(signed));

@@ -78,12 +78,13 @@ public final class MembershipState implements Writable {
         return !after.roster.equals(roster) || !after.hash.equals(hash);
     }
 
-    boolean isAnyAllowanceInUse(Moment now) {
-        return StandstillRules.isAnyInUse(records, now);
+    Standstills standstills() {
+        return new Standstills(records.allowances());
     }
 
-    boolean counts(Wait.Signed signed, Moment now) {
-        return StandstillRules.counts(signed, records, roster, now, domain);
+    /// For how long ledger time has stood still since the genesis, by the members' word.
+    public long waitedMillis() {
+        return standstills().totalMillis();
     }
 
     boolean needsNotice(Act.NewVotingKey.Request request, long run, Moment now) {
@@ -91,7 +92,7 @@ public final class MembershipState implements Writable {
     }
 
     LostSeats lostSeats(Moment now) {
-        return new LostSeats(enactments(), roster.parameters(), now);
+        return new LostSeats(enactments(), roster.parameters(), standstills(), now);
     }
 
     public SigningDomain domain() {
@@ -158,7 +159,7 @@ public final class MembershipState implements Writable {
         return new Draft(domain, roster, records, now, view, proposer);
     }
 
-    /// A refill is left out of the list of acts, which it would soon fill.
+    /// Refills, notices and reprieves change no roster, and are left out of the list of acts.
     private Enactment.@Nullable Deed judged(Draft draft, Bytes act) {
         return switch (Act.fromBytes(act)) {
             case Act.Swap swap -> SeatRules.swap(draft, swap);
@@ -168,7 +169,11 @@ public final class MembershipState implements Writable {
             case Act.Governance governance -> GovernanceRules.govern(draft, governance);
             case Act.Restart restart -> SeatRules.restart(draft, restart);
             case Act.Standstill standstill -> {
-                draft.allowances = StandstillRules.refilled(records, roster, standstill, draft.now, domain);
+                draft.allowances = standstills().refilled(standstill, roster, draft.now, domain);
+                yield null;
+            }
+            case Act.Reprieve reprieve -> {
+                SeatRules.reprieve(draft, reprieve);
                 yield null;
             }
         };

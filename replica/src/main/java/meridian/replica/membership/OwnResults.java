@@ -1,5 +1,7 @@
 package meridian.replica.membership;
 
+import meridian.protocol.chain.Limits;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,24 +21,33 @@ final class OwnResults {
     private final NavigableMap<Long, Reached> byHeight = new TreeMap<>();
 
     private final ArrayDeque<Reached> arriving = new ArrayDeque<>();
-    private final long startedMillis;
+    private final long startedNanos;
     private int usualBlockBytes;
     private @Nullable Commit last;
     private long resumedHeight;
+    private boolean isAheadOfClock;
 
-    OwnResults(long startedMillis) {
-        this.startedMillis = startedMillis;
+    OwnResults(long startedNanos) {
+        this.startedNanos = startedNanos;
     }
 
     /// Looks for an outage that took this node down too: a gap in ledger time that began before this process did. A
     /// node that restarted by itself sees no gap, and after a partition nobody has to start. May be called from any
     /// thread.
-    synchronized void follow(Commit commit) {
+    synchronized void follow(Commit commit, long nowNanos, long wallMillis) {
         Commit before = last;
         last = commit;
+        isAheadOfClock = commit.timeMillis() - Limits.CLOCK_LEAD_MILLIS > wallMillis;
+        // The clock may have been set right since the start.
+        long startedMillis = wallMillis - Duration.ofNanos(nowNanos - startedNanos).toMillis();
         if (before == null || before.height() == 0 || commit.height() != before.height() + 1) return;
         if (before.timeMillis() < startedMillis && commit.timeMillis() - before.timeMillis() >= OUTAGE_MILLIS)
             resumedHeight = commit.height();
+    }
+
+    /// Ledger time that is ahead of this node's clock shows no outage. Then this is the next height, and otherwise zero.
+    synchronized long heightAfterUnseenOutage() {
+        return isAheadOfClock && last != null ? last.height() + 1 : 0;
     }
 
     /// The first height after an outage that has ended since the last call, or zero.

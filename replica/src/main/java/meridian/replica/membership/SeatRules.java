@@ -1,5 +1,7 @@
 package meridian.replica.membership;
 
+import meridian.protocol.act.Word;
+import meridian.protocol.act.Plea;
 import meridian.protocol.act.Moment;
 import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.partitioningBy;
@@ -63,7 +65,7 @@ final class SeatRules {
     static Enactment.@Nullable Deed datedVotingKey(Draft draft, Act.DatedVotingKey act) {
         Act.DatedVotingKey.Dated dated = act.dated();
         Act.NewVotingKey.Request request = dated.request();
-        long ageTicks = draft.now.ticks() - dated.executed().ticks();
+        long ageTicks = draft.standstills().ageTicks(dated.executed(), draft.now);
         require(ageTicks <= Attestation.FRESH_TICKS, "the request for a new key is stale");
         boolean needsNotice = needsNotice(draft.roster, draft.allowances, request, dated.run(), draft.now);
         require(dated.isNotice() == needsNotice, needsNotice ? "the key has had no notice" : "the key needs no notice");
@@ -104,6 +106,21 @@ final class SeatRules {
         if (draft.roster.isSeated(node.name())) draft.reseat(node.name(), node.withVotingKey(fresh));
         else draft.roster = draft.roster.with(node.withVotingKey(fresh));
         return new Enactment.Rekeyed(node.name(), fresh);
+    }
+
+    static void reprieve(Draft draft, Act.Reprieve act) {
+        Bank bank = draft.roster.requireBank(act.bank());
+        require(draft.epochAllowance().isUsedUp(bank), bank.name() + " needs no reprieve");
+        require(
+                act.pleas().stream()
+                        .allMatch(signed -> isFor(signed.statement(), bank.name(), draft.standstills(), draft.now)),
+                "a plea is stale, or for another bank");
+        Word.requireEnough(act.pleas(), draft.roster, draft.domain);
+        draft.allowances = draft.epochAllowance().reprieving(bank);
+    }
+
+    static boolean isFor(Plea plea, String bank, Standstills standstills, Moment now) {
+        return plea.banks().contains(bank) && standstills.ageTicks(plea.executed(), now) <= Attestation.FRESH_TICKS;
     }
 
     /// A key that has held a seat answers for what it signed, once. Its node keeps a seat until a swap takes it,
@@ -150,7 +167,7 @@ final class SeatRules {
     /// not hold is left out, and the swap stands if the others suffice.
     private static Act.Swap withValidAttestations(Draft draft, Act.Swap swap) {
         var byValidity = swap.attestations().stream()
-                .collect(partitioningBy(signed -> signed.holds(draft.roster, draft.now, draft.domain)));
+                .collect(partitioningBy(signed -> signed.holds(draft.roster, draft.standstills().seenFrom(signed.statement().executed(), draft.now), draft.domain)));
         List<Attestation.Signed> invalid = byValidity.getOrDefault(false, List.of());
         if (invalid.isEmpty()) return swap;
         String refusal = "the attestation of " + invalid.getFirst().statement().node() + " is stale or forged";

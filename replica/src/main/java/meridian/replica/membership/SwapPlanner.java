@@ -1,5 +1,9 @@
 package meridian.replica.membership;
 
+import meridian.protocol.roster.Bank;
+import meridian.protocol.act.Complaint;
+import java.util.stream.Stream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,7 +32,7 @@ final class SwapPlanner {
 
     private final SigningDomain domain;
     private final SortedMap<String, Attestation.Signed> latest = new TreeMap<>();
-    private final Map<String, Long> readySince = new HashMap<>();
+    private final Map<String, Moment> readySince = new HashMap<>();
 
     SwapPlanner(SigningDomain domain) {
         this.domain = domain;
@@ -50,8 +54,35 @@ final class SwapPlanner {
         return roster.nodes().stream()
                 .filter(node -> roster.isCandidate(node)
                         && leaving.stream().anyMatch(member -> allowance.allows(new Move(member, node.name())))
-                        && validAttestationOf(node.name(), roster, now).isPresent())
+                        && validAttestationOf(node.name(), state, now).isPresent())
                 .map(Node::name)
+                .toList();
+    }
+
+    /// The banks that lack only an epoch to fill the seat of a member that does not vote: its own, unless it is silent,
+    /// and those of ready standbys. Each waits a second longer for each epoch of its debt, so the epochs that a liar
+    /// ends in this way grow only with the root of the time.
+    ///
+    /// @param overdue for how long a swap should have come
+    List<String> heldBack(List<Complaint> complaints, Duration overdue, MembershipState state, Moment now) {
+        var failing = complaints.stream()
+                .filter(complaint -> complaint.reason() != Complaint.Reason.SLOW)
+                .toList();
+        if (failing.isEmpty() || overdue.isNegative()) return List.of();
+        Roster roster = state.roster();
+        EpochAllowance allowance = state.epochAllowance(now);
+        var heard = failing.stream()
+                .filter(complaint -> complaint.reason() != Complaint.Reason.SILENT)
+                .flatMap(complaint -> Stream.ofNullable(roster.node(complaint.member())))
+                .filter(roster::mayHoldSeat);
+        return Stream.concat(heard, roster.nodes().stream().filter(roster::isCandidate))
+                .filter(node -> allowance.isUsedUp(roster.bank(node.bank())))
+                .filter(node -> roster.isSeated(node.name())
+                        || validAttestationOf(node.name(), state, now).isPresent())
+                .map(node -> roster.bank(node.bank()))
+                .filter(bank -> allowance.debtOf(bank) <= overdue.toSeconds())
+                .map(Bank::name)
+                .distinct()
                 .toList();
     }
 
@@ -76,7 +107,7 @@ final class SwapPlanner {
 
     private static boolean hasJustChanged(String node, MembershipState state, Moment now) {
         return state.enactments().reversed().stream()
-                .takeWhile(enactment -> now.ticks() - enactment.at().ticks() <= Attestation.FRESH_TICKS)
+                .takeWhile(enactment -> state.standstills().ageTicks(enactment.at(), now) <= Attestation.FRESH_TICKS)
                 .anyMatch(enactment -> switch (enactment.deed()) {
                     case Enactment.Rekeyed rekeyed -> rekeyed.node().equals(node);
                     case Enactment.Governed governed ->
@@ -99,17 +130,18 @@ final class SwapPlanner {
 
     /// For each member, the first move whose standby has been wanted and ready at every call for as long as a member
     /// may be silent. A seat that works is not given to a node that has only just come back.
-    List<Move> steady(List<Move> wanted, Roster roster, Moment now) {
+    List<Move> steady(List<Move> wanted, MembershipState state, Moment now) {
         List<String> ready = wanted.stream()
                 .map(Move::joining)
-                .filter(standby -> validAttestationOf(standby, roster, now).isPresent())
+                .filter(standby -> validAttestationOf(standby, state, now).isPresent())
                 .toList();
         readySince.keySet().retainAll(Set.copyOf(ready));
-        ready.forEach(standby -> readySince.putIfAbsent(standby, now.ticks()));
-        long since = now.ticks() - roster.parameters().get(Parameter.SILENCE_MILLIS);
+        ready.forEach(standby -> readySince.putIfAbsent(standby, now));
+        long steadyTicks = state.roster().parameters().get(Parameter.SILENCE_MILLIS);
         var byMember = new LinkedHashMap<String, Move>();
         for (Move move : wanted) {
-            if (readySince.getOrDefault(move.joining(), Long.MAX_VALUE) <= since)
+            Moment since = readySince.get(move.joining());
+            if (since != null && state.standstills().ageTicks(since, now) >= steadyTicks)
                 byMember.putIfAbsent(move.leaving(), move);
         }
         return List.copyOf(byMember.values());
@@ -119,22 +151,24 @@ final class SwapPlanner {
     Optional<Act.Swap> plan(List<Move> moves, MembershipState state, Moment now) {
         Roster roster = state.roster();
         var ofMembers = roster.committee().members().stream()
-                .flatMap(member -> validAttestationOf(member.name(), roster, now).stream())
+                .flatMap(member -> validAttestationOf(member.name(), state, now).stream())
                 .sorted(Comparator.comparingInt(signed -> signed.encoded().length))
                 .toList();
         return moves.stream()
                 .flatMap(move ->
-                        validAttestationOf(move.joining(), roster, now)
+                        validAttestationOf(move.joining(), state, now)
                                 .map(ready -> swapFor(move, ready, ofMembers))
                                 .stream())
                 .filter(swap -> state.refusalOf(swap.toBytes(), now).isEmpty())
                 .findFirst();
     }
 
-    private Optional<Attestation.Signed> validAttestationOf(String node, Roster roster, Moment now) {
-        return Optional.ofNullable(latest.get(node))
-                .filter(signed ->
-                        signed.statement().isCurrent(roster, now, READY_TICKS) && signed.holds(roster, now, domain));
+    private Optional<Attestation.Signed> validAttestationOf(String node, MembershipState state, Moment now) {
+        return Optional.ofNullable(latest.get(node)).filter(signed -> {
+            Moment later = state.standstills().seenFrom(signed.statement().executed(), now);
+            return signed.statement().isCurrent(state.roster(), later, READY_TICKS)
+                    && signed.holds(state.roster(), later, domain);
+        });
     }
 
     /// Liars can pad their attestations, so the longest are left out until the swap fits in a block.

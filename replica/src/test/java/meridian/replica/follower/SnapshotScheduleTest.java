@@ -1,5 +1,6 @@
 package meridian.replica.follower;
 
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,6 +28,13 @@ class SnapshotScheduleTest {
         schedule.restored(UNIT, 10_000);
         assertFalse(isDue(3 * UNIT, 62_000));
         assertTrue(isDue(13 * UNIT, 62_000));
+    }
+
+    @Test
+    void norDoThoseFirstSecondsLastAsLongAsItStandsStill() {
+        schedule.restored(UNIT, 10_000);
+        assertFalse(isDue(3 * UNIT, 62_000));
+        assertTrue(IntStream.range(0, 1000).anyMatch(block -> isDue(3 * UNIT + block, 62_000)));
     }
 
     private boolean isDue(long work, long ledgerMillis) {

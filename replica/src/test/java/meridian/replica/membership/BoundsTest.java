@@ -1,5 +1,9 @@
 package meridian.replica.membership;
 
+import meridian.protocol.act.Complaint;
+import meridian.protocol.act.Word;
+import meridian.protocol.act.Plea;
+import java.util.stream.IntStream;
 import static meridian.protocol.act.Complaint.Reason.ABSENT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -102,6 +106,47 @@ class BoundsTest {
         ledger.enact(ledger.approved(new Change.SuspendBank("B01", false), 10));
 
         ledger.rekey("node-1");
+    }
+
+    @Test
+    void aReprieveTakesFreshPleasOfThreeMembersAndGivesOneEpoch() {
+        useUpEpochsOfNode1();
+        ledger.assertRefused("f+1", new Act.Reprieve("B01", pleas("B01", 2, 3)));
+        ledger.assertRefused("forged", new Act.Reprieve("B01", pleas("B01", 2, 3, 8)));
+        ledger.assertRefused("another bank", new Act.Reprieve("B01", pleas("B02", 2, 3, 4)));
+        var old = new Act.Reprieve("B01", pleas("B01", 2, 3, 4));
+        ledger.pass(Duration.ofSeconds(5));
+        ledger.assertRefused("stale", old);
+
+        var reprieve = new Act.Reprieve("B01", pleas("B01", 2, 3, 4));
+        ledger.enact(reprieve);
+        ledger.rekey("node-1");
+
+        ledger.assertRefused("too many epochs", ledger.newVotingKey("node-1"));
+        ledger.assertRefused("stale", reprieve);
+    }
+
+    @Test
+    void membersPleadASecondLaterForEachEpochOfDebt() {
+        useUpEpochsOfNode1();
+        var planner = new SwapPlanner(ledger.domain);
+        var absent = List.of(new Complaint("node-1", ABSENT));
+        for (int debt = 0; debt < 20; debt++) {
+            ledger.pass(Duration.ofMinutes(1));
+            Duration due = Duration.ofSeconds(debt);
+            assertEquals(List.of(), planner.heldBack(absent, due.minusMillis(1), ledger.state, ledger.now));
+            assertEquals(List.of("B01"), planner.heldBack(absent, due, ledger.state, ledger.now));
+            ledger.enact(new Act.Reprieve("B01", pleas("B01", 2, 3, 4)));
+            ledger.rekey("node-1");
+        }
+    }
+
+    private List<Word.Signed<Plea>> pleas(String bank, int... nodes) {
+        long epoch = ledger.roster().committee().epoch();
+        return IntStream.of(nodes)
+                .mapToObj(number -> new Plea("node-" + number, epoch, ledger.now, List.of(bank)))
+                .map(plea -> Word.Signed.by(ledger.identity(plea.node()), plea, ledger.domain))
+                .toList();
     }
 
     @Test

@@ -24,7 +24,7 @@ class MemberWatchTest {
     private static final int DEAD = Integer.MAX_VALUE;
 
     private final Consortium consortium = new Consortium(1);
-    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP, STARTED_MILLIS);
+    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP, 0);
     private final List<Commit> commits = new ArrayList<>();
     private long lostMillis;
     private int lastSigner = 6;
@@ -94,7 +94,7 @@ class MemberWatchTest {
         for (long left = Duration.ofSeconds(seconds).dividedBy(STEP); left > 0; left--) {
             int height = commits.size() + 1;
             commits.add(new Commit(1, height, height + lostMillis, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null));
-            watch.executed(commits.getLast(), blockBytes, height * STEP.toNanos());
+            watch.executed(commits.getLast(), blockBytes, height * STEP.toNanos(), STARTED_MILLIS + height * STEP.toMillis());
             for (int member = 2; member <= lastSigner; member++) sign(member, height);
             if (height > trailingBlocks) sign(7, height - trailingBlocks);
             if (trailingBlocks != DEAD) watch.received("node-7", new Heartbeat(1, 1, false, 0, 0, 0, 0));

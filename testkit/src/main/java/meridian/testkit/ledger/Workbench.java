@@ -1,5 +1,7 @@
 package meridian.testkit.ledger;
 
+import meridian.protocol.act.Wait;
+import meridian.protocol.act.Word;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -185,6 +187,22 @@ public final class Workbench {
         return ledger.execute(block(List.of(), List.of(act.toBytes())));
     }
 
+    /// Executes a block in which f+1 members say that ledger time has stood still for so much longer.
+    public void standStill(long millis) {
+        Committee committee = ledger.roster().committee();
+        long totalMillis = ledger.membership().waitedMillis() + millis;
+        var waits = committee.members().stream()
+                .limit(committee.faults() + 1)
+                .map(member -> Word.Signed.by(
+                        identityOf(member), new Wait(member.name(), committee.epoch(), totalMillis), domain))
+                .toList();
+        ledger.execute(block(List.of(), List.of(new Act.Standstill(waits).toBytes())));
+    }
+
+    private Signer identityOf(Member member) {
+        return SCHEME.signer(banks.get(member.bank()).identitySeeds().firstEntry().getValue());
+    }
+
     /// Executes a block that admits one more bank.
     public ExecutedBlock admitBank() {
         return govern(new Change.AdmitBank(newBank().description().bank()));
@@ -195,9 +213,7 @@ public final class Workbench {
         Member member = ledger.roster().committee().member(0);
         var fresh = ProvenKey.of(newVoter(), member.name(), domain);
         var request = new Act.NewVotingKey.Request(member.name(), member.votingKey(), fresh);
-        Signer identity = SCHEME.signer(
-                banks.get(member.bank()).identitySeeds().firstEntry().getValue());
-        Bytes act = new Act.NewVotingKey(request, domain.sign(identity, request)).toBytes();
+        Bytes act = new Act.NewVotingKey(request, domain.sign(identityOf(member), request)).toBytes();
         var handover = Handover.of(
                 certify(ledger.execute(block(List.of(), List.of(act))).commit()));
         committees.add(handover.next());

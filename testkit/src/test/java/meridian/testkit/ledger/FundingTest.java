@@ -158,6 +158,16 @@ class FundingTest {
     }
 
     @Test
+    void thoseChecksComeBackWhileLedgerTimeStandsStill() {
+        var forged = Collections.nCopies(300, bench.signed(1, approval(), NEVER));
+        bench.run(0, forged);
+
+        bench.standStill(2000);
+
+        assertEquals(20, Collections.frequency(bench.run(0, forged), Outcome.NOT_SIGNED));
+    }
+
+    @Test
     void aDayClosesWithOverAThirdOfTheBanks() {
         for (int bank = 29; bank > 18; bank--) {
             assertEquals(1, bench.ledger().summary().day());

@@ -126,18 +126,6 @@ class KnownStopsTest {
     }
 
     @Test
-    @KnownBug("its new key, number 13")
-    void aMemberGetsANewKeyHoweverOftenItHasLostItsDisk() {
-        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
-        SimNode unlucky = consortium.members().getLast();
-        for (int loss = 1; loss <= 13; loss++) {
-            unlucky.wipe();
-            unlucky.start();
-            consortium.within(ofSeconds(40)).await("its new key, number " + loss, unlucky::isVoting);
-        }
-    }
-
-    @Test
     @KnownBug("the honest member lost its seat")
     void liarsCannotEvictAMemberThatOnlyFHonestOnesCannotReach() {
         Consortium consortium = Simulation.withSeed(1)

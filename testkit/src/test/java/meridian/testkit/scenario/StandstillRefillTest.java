@@ -1,5 +1,14 @@
 package meridian.testkit.scenario;
 
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.act.Word;
+import meridian.protocol.act.Act;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -41,12 +50,12 @@ class StandstillRefillTest {
             .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, SHARE_BYTES)))
             .start();
 
-    @Test
-    @KnownBug("waited 50000 ms for key 5")
-    void aLiarsWaitsOfNoLengthDoNotHoldUpAFifthNewKey() {
-        stopLedgerTime();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void aLiarsShortWaitsDoNotHoldUpAFifthNewKey(int millis) {
+        TimeAheadTest.putAhead(consortium);
         SimNode liar = consortium.members().getFirst();
-        liar.corrupt(new ZeroWaiter(liar));
+        liar.corrupt(new ShortWaiter(liar, millis));
         SimNode node = consortium.members().getLast();
         for (int key = 1; key <= 5; key++) {
             int fences = key;
@@ -57,20 +66,12 @@ class StandstillRefillTest {
     }
 
     @Test
-    @KnownBug("the share never came back")
     void aBanksShareOfTheLogComesBack() {
-        stopLedgerTime();
+        TimeAheadTest.putAhead(consortium);
         RogueGateway gateway = consortium.turnRogue(consortium.bank(0));
         useUpShare(gateway);
 
         assertTrue(isOrderedWithin(60, gateway, nextBatch(gateway, 1)), "the share never came back");
-    }
-
-    private void stopLedgerTime() {
-        consortium.nodes().forEach(node -> node.setClockError(ofHours(2)));
-        consortium.runFor(ofSeconds(1));
-        consortium.nodes().forEach(node -> node.setClockError(Duration.ZERO));
-        consortium.runFor(ofSeconds(1));
     }
 
     /// The batches shrink, so that the last overdraws the share by one transfer at most.
@@ -108,28 +109,39 @@ class StandstillRefillTest {
         return consortium.chain().headOf(gateway.bank());
     }
 
-    /// Keeps saying that it has waited 0 ms since the newest block, and does nothing else wrong.
-    private final class ZeroWaiter implements Adversary {
+    /// Keeps saying that it has waited only so much more than the ledger has credited, and offers that with each honest
+    /// wait. It does nothing else wrong.
+    private final class ShortWaiter implements Adversary {
         private final SimNode liar;
-        private boolean hasBegun;
+        private final int millis;
 
-        ZeroWaiter(SimNode liar) {
+        ShortWaiter(SimNode liar, int millis) {
             this.liar = liar;
+            this.millis = millis;
+        }
+
+        @Override
+        public void start(Hands hands) {
+            hands.every(ofMillis(200), () -> Plots.tellMembers(new Waited(lie()), hands));
+            var heard = new AtomicReference<@Nullable Waited>();
+            consortium.network().tap((machine, message) -> {
+                if (message instanceof Waited honest && !machine.equals(liar.name())) heard.set(honest);
+            });
+            hands.every(ofMillis(1), () -> {
+                if (heard.getAndSet(null) instanceof Waited(var honest))
+                    Plots.tellMembers(new OfferAct(new Act.Standstill(List.of(honest, lie())).toBytes()), hands);
+            });
         }
 
         @Override
         public void outgoing(Peer to, Message message, Hands hands) {
             if (!(message instanceof Waited)) hands.send(to, message);
-            if (hasBegun) return;
-            hasBegun = true;
-            hands.every(ofMillis(200), () -> Plots.tellMembers(lie(), hands));
         }
 
-        private Waited lie() {
-            var last = consortium.chain().commitAt(consortium.height());
-            var since = new Moment(last.height(), last.timeMillis());
-            var wait = new Wait(liar.name(), consortium.committee().epoch(), since, 0);
-            return new Waited(new Wait.Signed(wait, consortium.domain().sign(liar.identitySigner(), wait)));
+        private Word.Signed<Wait> lie() {
+            var state = requireNonNull(liar.replica().membership().current()).state();
+            var wait = new Wait(liar.name(), consortium.committee().epoch(), state.waitedMillis() + millis);
+            return Word.Signed.by(liar.identitySigner(), wait, consortium.domain());
         }
     }
 }

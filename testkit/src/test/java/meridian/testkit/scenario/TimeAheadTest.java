@@ -1,5 +1,13 @@
 package meridian.testkit.scenario;
 
+import meridian.protocol.message.FollowMessage;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.act.Act;
+import java.util.List;
+import java.util.ArrayList;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.Plots.assertServes;
@@ -18,11 +26,15 @@ import org.junit.jupiter.api.Test;
 class TimeAheadTest {
     private static Consortium aheadWith(int standbys) {
         var consortium = Simulation.withSeed(1).cores(4).standbys(standbys).start();
+        putAhead(consortium);
+        return consortium;
+    }
+
+    static void putAhead(Consortium consortium) {
         consortium.nodes().forEach(node -> node.setClockError(ofHours(2)));
         consortium.runFor(ofSeconds(1));
         consortium.nodes().forEach(node -> node.setClockError(Duration.ZERO));
         consortium.runFor(ofSeconds(1));
-        return consortium;
     }
 
     private static long ledgerMillis(Consortium consortium) {
@@ -55,6 +67,56 @@ class TimeAheadTest {
             consortium.within(ofSeconds(50)).await("its key", () -> node.fences() == fences && node.isVoting());
         }
         assertFalse(consortium.now().minus(first).compareTo(ofSeconds(30)) < 0);
+    }
+
+    @Test
+    void afterAnOutageAMemberStillHasAMinuteToStart() {
+        var consortium = Simulation.withSeed(1).cores(7).standbys(1).start();
+        putAhead(consortium);
+
+        assertSlowStarterKeepsItsSeat(consortium, () -> {});
+    }
+
+    @Test
+    void soItHasIfTheClocksAreSlowAtTheStartAndSetRightLater() {
+        var consortium = Simulation.withSeed(1).cores(7).standbys(1).start();
+        consortium.runFor(ofSeconds(1));
+        consortium.nodes().forEach(node -> node.setClockError(ofHours(-1)));
+
+        assertSlowStarterKeepsItsSeat(
+                consortium, () -> consortium.nodes().forEach(node -> node.setClockError(Duration.ZERO)));
+    }
+
+    private static void assertSlowStarterKeepsItsSeat(Consortium consortium, Runnable afterTheStart) {
+        SimNode slow = consortium.members().getLast();
+        consortium.nodes().forEach(SimNode::cutPower);
+        consortium.runFor(ofSeconds(5));
+        consortium.nodes().stream().filter(node -> !node.equals(slow)).forEach(SimNode::start);
+        consortium.runFor(ofMillis(20));
+        afterTheStart.run();
+
+        consortium.runFor(ofSeconds(45));
+        assertTrue(consortium.roster().isSeated(slow.name()), "it had no time to start");
+        consortium.within(ofSeconds(25)).await("its swap", () -> !consortium.roster().isSeated(slow.name()));
+    }
+
+    @Test
+    void aNodeThatGetsNoBlocksKnowsThatItIsBehind() {
+        var consortium = aheadWith(1);
+        SimNode standby = consortium.node("standby-1");
+        var starved = consortium
+                .network()
+                .drop(sent -> sent.isTo(standby)
+                        && !sent.carries(FollowMessage.Offer.class)
+                        && !sent.carries(ConsensusMessage.Heartbeat.class));
+
+        consortium.runFor(ofSeconds(8));
+        for (int look = 0; look < 50; look++) {
+            assertFalse(standby.replica().catchup().isCurrent(), "it calls itself current");
+            consortium.runFor(ofMillis(100));
+        }
+        starved.end();
+        consortium.within(ofSeconds(10)).await("it is current", standby.replica().catchup()::isCurrent);
     }
 
     @Test

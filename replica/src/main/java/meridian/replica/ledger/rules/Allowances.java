@@ -50,6 +50,17 @@ final class Allowances {
         return true;
     }
 
+    /// The time that has been waited in all while ledger time stood still has grown from one total to the other.
+    void refill(long fromMillis, long toMillis) {
+        for (int bank = 0; bank < banks.size(); bank++) {
+            BankState state = banks.get(bank);
+            Usage used = state.usage();
+            long checksRestoredMs = Math.max(0, used.checksRestoredMs() - (toMillis - fromMillis));
+            var log = used.log().earlierBy(toMillis / 1000 - fromMillis / 1000);
+            banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), checksRestoredMs, log)));
+        }
+    }
+
     /// Only counts, since a batch that execution refused would be stored too. Ordering keeps the bound.
     void countLogBytes(int bank, int bytes, Law law) {
         if (law.isFirstVersion()) return;

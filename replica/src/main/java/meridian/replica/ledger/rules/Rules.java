@@ -66,6 +66,11 @@ public final class Rules {
         accounts.coverBanks(count);
     }
 
+    /// Refills the banks' allowances by the time that members have waited, between these two totals.
+    public void waited(long fromMillis, long toMillis) {
+        if (toMillis > fromMillis) allowances.refill(fromMillis, toMillis);
+    }
+
     /// Finds where a batch's accounts lie, two hints for each operation. They speed [#apply] up and change no result.
     /// Several threads may call this at once, while nothing is being applied.
     public long[] locate(Batch batch) {
