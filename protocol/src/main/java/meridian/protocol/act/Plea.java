@@ -6,7 +6,8 @@ import meridian.protocol.roster.Names;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 
-/// "A member does not vote, nobody has replaced it, and one of these banks could fill the seat if it had an epoch left."
+/// "A member does not vote, nobody has replaced it, and one of these banks could fill the seat if it had an epoch
+/// left."
 public record Plea(String node, long epoch, Moment executed, List<String> banks) implements Word {
     public Plea {
         banks = List.copyOf(banks);

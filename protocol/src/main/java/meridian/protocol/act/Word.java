@@ -1,13 +1,14 @@
 package meridian.protocol.act;
 
 import static meridian.protocol.wire.MalformedException.require;
+
 import java.util.List;
 import java.util.function.Function;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
-import meridian.protocol.committee.Committee;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -49,7 +50,10 @@ public interface Word extends Signable {
 
     static <W extends Word> void requireEnough(List<Signed<W>> words, Roster roster, SigningDomain domain) {
         int needed = roster.committee().faults() + 1;
-        long authors = words.stream().map(signed -> signed.statement().node()).distinct().count();
+        long authors = words.stream()
+                .map(signed -> signed.statement().node())
+                .distinct()
+                .count();
         require(words.size() == needed && authors == needed, "it takes the word of f+1 members");
         require(words.stream().allMatch(signed -> signed.holds(roster, domain)), "a member's word is stale or forged");
     }

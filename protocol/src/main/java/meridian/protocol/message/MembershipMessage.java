@@ -1,9 +1,9 @@
 package meridian.protocol.message;
 
-import meridian.protocol.act.Plea;
-import meridian.protocol.act.Word;
 import meridian.protocol.act.Attestation;
+import meridian.protocol.act.Plea;
 import meridian.protocol.act.Wait;
+import meridian.protocol.act.Word;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writer;
 
