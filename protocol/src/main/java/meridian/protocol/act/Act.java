@@ -62,9 +62,7 @@ public sealed interface Act extends Writable {
         /// The request, and the last block that the node had executed.
         ///
         /// @param run drawn by the process that asks, so that the notice of an earlier one does not count
-        /// @param isNotice whether it only announces the key. A member asks in earnest once it has executed
-        that, and
-        ///     so only if the others were a quorum without it.
+        /// @param isNotice whether it only announces the key, which a member must do first
         public record Dated(NewVotingKey.Request request, Moment executed, long run, boolean isNotice)
                 implements Signable {
             @Override

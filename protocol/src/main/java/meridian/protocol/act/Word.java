@@ -14,8 +14,8 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// What a member has seen for itself and execution cannot, under its identity key. The ledger acts on the word of f+1,
-/// since one of them is honest.
+/// What a member has seen for itself and execution cannot, under its identity key. The ledger acts on the word of
+/// f+1, since one of them is honest.
 public interface Word extends Signable {
     String node();
 

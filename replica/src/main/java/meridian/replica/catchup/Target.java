@@ -38,7 +38,8 @@ record Target(long epoch, long height, long timeMillis, long overdueHeight) {
         return isFarAheadOf(status.certifiedHeight(), status.certifiedTimeMillis());
     }
 
-    /// How long so many blocks took. Wrong clocks can hold ledger time still, and each then counts for the usual interval.
+    /// How long so many blocks took. Wrong clocks can hold ledger time still, and each then counts for the usual
+    /// interval.
     static long millisFor(long blocks, long ledgerMillis) {
         return ledgerMillis == 0 ? blocks * Timing.DEFAULT.millis(Span.BLOCK_INTERVAL) : ledgerMillis;
     }

@@ -17,8 +17,8 @@ import meridian.protocol.roster.Roster;
 /// Only the f banks that are deepest in debt are held to it. Otherwise a bad day could bar every standby, and a dead
 /// member would keep its seat. A liar gains only what the honest bank that fails most has used.
 ///
-/// Nor does it leave a seat without a vote. If nobody replaces such a member, the others plead, and a bank that could
-/// fill the seat gets a reprieve for one epoch.
+/// Nor does it leave a seat without a vote. If nobody replaces such a member, the others plead, and a bank that
+/// could fill the seat gets a reprieve for one epoch.
 ///
 /// @param deadlines all the ledger's rate limits, of which this is one for each bank
 record EpochAllowance(Deadlines deadlines, Roster roster, long nowTicks) {

@@ -45,7 +45,8 @@ final class OwnResults {
             resumedHeight = commit.height();
     }
 
-    /// Ledger time that is ahead of this node's clock shows no outage. Then this is the next height, and otherwise zero.
+    /// Ledger time that is ahead of this node's clock shows no outage. Then this is the next height, and otherwise
+    /// zero.
     synchronized long heightAfterUnseenOutage() {
         return isAheadOfClock && last != null ? last.height() + 1 : 0;
     }

@@ -60,8 +60,8 @@ final class SeatRules {
         return new Enactment.Swapped(leaving.name(), joining.name(), complaint);
     }
 
-    /// A block that was only proposed can outlast any outage, and the process that asked. So a member's key takes two
-    /// acts, and the first changes no key. That one is not listed.
+    /// A block that was only proposed can outlast any outage, and the process that asked. So a member's key takes
+    /// two acts, and the first changes no key. That one is not listed.
     static Enactment.@Nullable Deed datedVotingKey(Draft draft, Act.DatedVotingKey act) {
         Act.DatedVotingKey.Dated dated = act.dated();
         Act.NewVotingKey.Request request = dated.request();

@@ -11,8 +11,9 @@ import meridian.protocol.act.Word;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Roster;
 
-/// For how long ledger time has stood still. It does so after clocks have been fast, until they reach it again, which
-/// may take years. So the members say how long they have waited, and whatever refills or grows old goes by that too.
+/// For how long ledger time has stood still. It does so after clocks have been fast, until they reach it again,
+/// which may take years. So the members say how long they have waited, and whatever refills or grows old goes by
+/// that too.
 ///
 /// Each refill leaves a mark among the allowances: a deadline at the end of time, which later refills move like any
 /// other. How far it has moved is the time waited since its block. The mark of height 0 gives the total.
@@ -28,8 +29,8 @@ record Standstills(Deadlines deadlines) {
         return millisSince(0);
     }
 
-    /// `now`, and later by the time waited since `then`. That is never too much, and from the next refill on at least
-    /// half of the truth.
+    /// `now`, and later by the time waited since `then`. That is never too much, and from the next refill on at
+    /// least half of the truth.
     Moment seenFrom(Moment then, Moment now) {
         return new Moment(now.height(), now.timeMillis() + millisSince(then.height()));
     }
@@ -42,7 +43,8 @@ record Standstills(Deadlines deadlines) {
         return wait.totalMillis() - totalMillis() >= LEAST_MILLIS;
     }
 
-    /// One of f+1 waits is honest, so the shortest has really passed. What a liar's wait leaves out, the next act adds.
+    /// One of f+1 waits is honest, so the shortest has really passed. What a liar's wait leaves out, the next act
+    /// adds.
     Deadlines refilled(Act.Standstill act, Roster roster, Moment now, SigningDomain domain) {
         require(act.waits().stream().map(Word.Signed::statement).allMatch(this::isNews), "a wait is stale");
         Word.requireEnough(act.waits(), roster, domain);

@@ -59,9 +59,9 @@ final class SwapPlanner {
                 .toList();
     }
 
-    /// The banks that lack only an epoch to fill the seat of a member that does not vote: its own, unless it is silent,
-    /// and those of ready standbys. Each waits a second longer for each epoch of its debt, so the epochs that a liar
-    /// ends in this way grow only with the root of the time.
+    /// The banks that lack only an epoch to fill the seat of a member that does not vote: its own, unless it is
+    /// silent, and those of ready standbys. Each waits a second longer for each epoch of its debt, so the epochs
+    /// that a liar ends in this way grow only with the root of the time.
     ///
     /// @param overdue for how long a swap should have come
     List<String> heldBack(List<Complaint> complaints, Duration overdue, MembershipState state, Moment now) {

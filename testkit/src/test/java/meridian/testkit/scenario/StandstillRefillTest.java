@@ -109,8 +109,8 @@ class StandstillRefillTest {
         return consortium.chain().headOf(gateway.bank());
     }
 
-    /// Keeps saying that it has waited only so much more than the ledger has credited, and offers that with each honest
-    /// wait. It does nothing else wrong.
+    /// Keeps saying that it has waited only so much more than the ledger has credited, and offers that with each
+    /// honest wait. It does nothing else wrong.
     private final class ShortWaiter implements Adversary {
         private final SimNode liar;
         private final int millis;
