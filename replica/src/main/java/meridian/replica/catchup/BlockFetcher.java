@@ -284,7 +284,8 @@ final class BlockFetcher {
         if (due != null && current != null && loop.nanoTime() - due.sinceNanos() >= allowanceNanos()) {
             long gainedMillis = Target.millisFor(
                     status.certifiedHeight() - due.ownHeight(), status.certifiedTimeMillis() - due.ownTimeMillis());
-            long gainedNanos = Duration.ofMillis(Math.min(gainedMillis, 1 << 30)).toNanos();
+            long gainedNanos =
+                    Duration.ofMillis(Math.min(gainedMillis, 1 << 30)).toNanos();
             double speed = isWatcher() ? WATCHER_BRISK_SPEED : BRISK_SPEED;
             if (gainedNanos < speed * (loop.nanoTime() - due.sinceNanos())) timeOut(current);
             due = null;

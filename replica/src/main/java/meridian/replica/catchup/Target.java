@@ -1,10 +1,10 @@
 package meridian.replica.catchup;
 
-import meridian.replica.timing.Timing;
-import meridian.replica.timing.Span;
 import java.time.Duration;
 import meridian.protocol.vote.Commit;
 import meridian.replica.follower.FollowerStatus;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 
 /// The highest commit that this node has seen a valid certificate for. No peer's word can raise it.
 ///

@@ -1,9 +1,9 @@
 package meridian.replica.follower;
 
-import meridian.replica.timing.Timing;
-import meridian.replica.timing.Span;
 import java.time.Duration;
 import meridian.protocol.roster.Role;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 
 /// Which heights to take snapshots of. It depends only on the chain, so that nodes choose the same ones without
 /// talking, and one that has fallen out of step is back in step at the next.

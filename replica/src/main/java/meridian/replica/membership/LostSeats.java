@@ -28,7 +28,8 @@ final class LostSeats {
     LostSeats(List<Enactment> enactments, Parameters parameters, Standstills standstills, Moment now) {
         firstProbationTicks = parameters.get(Parameter.ABSENCE_MILLIS);
         for (Enactment enactment : enactments) {
-            if (enactment.deed() instanceof Enactment.Swapped swapped) add(swapped, enactment.at(), standstills.ageTicks(enactment.at(), now));
+            if (enactment.deed() instanceof Enactment.Swapped swapped)
+                add(swapped, enactment.at(), standstills.ageTicks(enactment.at(), now));
         }
     }
 

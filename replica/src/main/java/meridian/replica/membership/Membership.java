@@ -1,8 +1,5 @@
 package meridian.replica.membership;
 
-import meridian.protocol.act.Word;
-import meridian.protocol.act.Plea;
-import java.util.random.RandomGenerator;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.System.Logger.Level;
@@ -13,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Moment;
+import meridian.protocol.act.Plea;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.act.Wait;
+import meridian.protocol.act.Word;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
@@ -203,14 +203,17 @@ public final class Membership implements Part {
 
     /// By the longest waits, so that liars cannot shorten the refill.
     private void refillAllowances(Current now) {
-        standstill.look(now.executed(), now.state().waitedMillis(), loop.nanoTime()).ifPresent(totalMillis -> {
-            var signed = Word.Signed.by(identity, new Wait(self, now.epoch(), totalMillis), domain);
-            waits.add(self, signed);
-            network.broadcast(members(now.roster()), new MembershipMessage.Waited(signed));
-            var longestFirst = Comparator.comparingLong(Wait::totalMillis).reversed();
-            waits.enough(now.state().standstills()::isNews, longestFirst, now.state())
-                    .ifPresent(enough -> offer(new Act.Standstill(enough).toBytes(), now.roster()));
-        });
+        standstill
+                .look(now.executed(), now.state().waitedMillis(), loop.nanoTime())
+                .ifPresent(totalMillis -> {
+                    var signed = Word.Signed.by(identity, new Wait(self, now.epoch(), totalMillis), domain);
+                    waits.add(self, signed);
+                    network.broadcast(members(now.roster()), new MembershipMessage.Waited(signed));
+                    var longestFirst =
+                            Comparator.comparingLong(Wait::totalMillis).reversed();
+                    waits.enough(now.state().standstills()::isNews, longestFirst, now.state())
+                            .ifPresent(enough -> offer(new Act.Standstill(enough).toBytes(), now.roster()));
+                });
     }
 
     private void pleadFor(List<String> banks, Current now) {
@@ -218,9 +221,13 @@ public final class Membership implements Part {
         var signed = Word.Signed.by(identity, new Plea(self, now.epoch(), now.executed(), banks), domain);
         pleas.add(self, signed);
         network.broadcast(members(now.roster()), new MembershipMessage.Pleaded(signed));
-        var newestFirst = Comparator.comparingLong((Plea plea) -> -plea.executed().height());
+        var newestFirst =
+                Comparator.comparingLong((Plea plea) -> -plea.executed().height());
         for (String bank : banks) {
-            pleas.enough(plea -> SeatRules.isFor(plea, bank, now.state().standstills(), now.next()), newestFirst, now.state())
+            pleas.enough(
+                            plea -> SeatRules.isFor(plea, bank, now.state().standstills(), now.next()),
+                            newestFirst,
+                            now.state())
                     .ifPresent(enough -> offer(new Act.Reprieve(bank, enough).toBytes(), now.roster()));
         }
     }

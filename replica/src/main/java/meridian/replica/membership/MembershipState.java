@@ -1,12 +1,10 @@
 package meridian.replica.membership;
 
-import meridian.protocol.crypto.PublicKey;
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
-import meridian.protocol.act.Wait;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;

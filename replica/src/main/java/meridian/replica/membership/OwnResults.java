@@ -1,10 +1,10 @@
 package meridian.replica.membership;
 
-import meridian.protocol.chain.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,8 @@ final class OwnResults {
         last = commit;
         isAheadOfClock = commit.timeMillis() - Limits.CLOCK_LEAD_MILLIS > wallMillis;
         // The clock may have been set right since the start.
-        long startedMillis = wallMillis - Duration.ofNanos(nowNanos - startedNanos).toMillis();
+        long startedMillis =
+                wallMillis - Duration.ofNanos(nowNanos - startedNanos).toMillis();
         if (before == null || before.height() == 0 || commit.height() != before.height() + 1) return;
         if (before.timeMillis() < startedMillis && commit.timeMillis() - before.timeMillis() >= OUTAGE_MILLIS)
             resumedHeight = commit.height();

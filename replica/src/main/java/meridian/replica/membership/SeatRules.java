@@ -1,9 +1,5 @@
 package meridian.replica.membership;
 
-import meridian.protocol.act.Word;
-import meridian.protocol.act.Plea;
-import meridian.protocol.act.Moment;
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.partitioningBy;
 import static meridian.protocol.wire.MalformedException.require;
 
@@ -14,6 +10,9 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
+import meridian.protocol.act.Moment;
+import meridian.protocol.act.Plea;
+import meridian.protocol.act.Word;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.PublicKey;
@@ -26,6 +25,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /// The rules for acts that change who votes: swaps, fresh voting keys, convictions and restarts.
 final class SeatRules {
@@ -77,7 +77,8 @@ final class SeatRules {
         return null;
     }
 
-    static boolean needsNotice(Roster roster, Deadlines allowances, Act.NewVotingKey.Request request, long run, Moment now) {
+    static boolean needsNotice(
+            Roster roster, Deadlines allowances, Act.NewVotingKey.Request request, long run, Moment now) {
         return roster.isSeated(request.node()) && !allowances.isAhead(noticeOf(request, run), now.ticks());
     }
 
@@ -167,7 +168,10 @@ final class SeatRules {
     /// not hold is left out, and the swap stands if the others suffice.
     private static Act.Swap withValidAttestations(Draft draft, Act.Swap swap) {
         var byValidity = swap.attestations().stream()
-                .collect(partitioningBy(signed -> signed.holds(draft.roster, draft.standstills().seenFrom(signed.statement().executed(), draft.now), draft.domain)));
+                .collect(partitioningBy(signed -> signed.holds(
+                        draft.roster,
+                        draft.standstills().seenFrom(signed.statement().executed(), draft.now),
+                        draft.domain)));
         List<Attestation.Signed> invalid = byValidity.getOrDefault(false, List.of());
         if (invalid.isEmpty()) return swap;
         String refusal = "the attestation of " + invalid.getFirst().statement().node() + " is stale or forged";

@@ -1,6 +1,7 @@
 package meridian.replica.membership;
 
 import static meridian.protocol.wire.MalformedException.require;
+
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
@@ -70,7 +71,8 @@ record Standstills(Deadlines deadlines) {
         for (int older = 0, i = 1; i < oldestFirst.size() - 1; i++) {
             long olderMillis = END_OF_TIME - oldestFirst.get(older).getValue();
             long newerMillis = END_OF_TIME - oldestFirst.get(i + 1).getValue();
-            if (olderMillis / 2 <= newerMillis) kept = kept.without(oldestFirst.get(i).getKey());
+            if (olderMillis / 2 <= newerMillis)
+                kept = kept.without(oldestFirst.get(i).getKey());
             else older = i;
         }
         return kept;

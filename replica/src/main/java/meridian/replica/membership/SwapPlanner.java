@@ -1,8 +1,5 @@
 package meridian.replica.membership;
 
-import meridian.protocol.roster.Bank;
-import meridian.protocol.act.Complaint;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,13 +11,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;

@@ -1,9 +1,9 @@
 package meridian.replica.follower;
 
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.stream.IntStream;
 import meridian.protocol.roster.Role;
 import org.junit.jupiter.api.Test;
 

@@ -1,9 +1,5 @@
 package meridian.replica.membership;
 
-import meridian.protocol.act.Complaint;
-import meridian.protocol.act.Word;
-import meridian.protocol.act.Plea;
-import java.util.stream.IntStream;
 import static meridian.protocol.act.Complaint.Reason.ABSENT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,9 +10,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
+import meridian.protocol.act.Plea;
+import meridian.protocol.act.Word;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.roster.Address;

@@ -94,7 +94,8 @@ class MemberWatchTest {
         for (long left = Duration.ofSeconds(seconds).dividedBy(STEP); left > 0; left--) {
             int height = commits.size() + 1;
             commits.add(new Commit(1, height, height + lostMillis, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null));
-            watch.executed(commits.getLast(), blockBytes, height * STEP.toNanos(), STARTED_MILLIS + height * STEP.toMillis());
+            watch.executed(
+                    commits.getLast(), blockBytes, height * STEP.toNanos(), STARTED_MILLIS + height * STEP.toMillis());
             for (int member = 2; member <= lastSigner; member++) sign(member, height);
             if (height > trailingBlocks) sign(7, height - trailingBlocks);
             if (trailingBlocks != DEAD) watch.received("node-7", new Heartbeat(1, 1, false, 0, 0, 0, 0));

@@ -1,8 +1,9 @@
 package meridian.replica.membership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,7 +67,8 @@ class StandstillsTest {
     void probationEnds() {
         consortium.enact(consortium.swap("node-7", "node-8"));
         for (int seconds = 2; seconds <= 42; seconds += 2) {
-            if (seconds <= 20) assertTrue(consortium.state.lostSeats(consortium.now).isOnProbation("node-7"));
+            if (seconds <= 20)
+                assertTrue(consortium.state.lostSeats(consortium.now).isOnProbation("node-7"));
             standStillUntil(seconds * 1000L);
         }
 

@@ -1,7 +1,5 @@
 package meridian.testkit.ledger;
 
-import meridian.protocol.act.Wait;
-import meridian.protocol.act.Word;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +11,8 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.act.ProvenKey;
+import meridian.protocol.act.Wait;
+import meridian.protocol.act.Word;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainHead;
@@ -200,7 +200,8 @@ public final class Workbench {
     }
 
     private Signer identityOf(Member member) {
-        return SCHEME.signer(banks.get(member.bank()).identitySeeds().firstEntry().getValue());
+        return SCHEME.signer(
+                banks.get(member.bank()).identitySeeds().firstEntry().getValue());
     }
 
     /// Executes a block that admits one more bank.

@@ -2,6 +2,7 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -20,7 +21,8 @@ class NeededEpochsTest {
 
     @Test
     void aStandbyThatIsReadyTakesTheSeatInsteadAndTheBankSitsAgainOnceItIsNeeded() {
-        Consortium consortium = Simulation.withSeed(1).cores(4).standbys(1).banks(1).start();
+        Consortium consortium =
+                Simulation.withSeed(1).cores(4).standbys(1).banks(1).start();
         SimNode unlucky = consortium.members().getLast();
         SimNode standby = consortium.node("standby-1");
         standby.kill();

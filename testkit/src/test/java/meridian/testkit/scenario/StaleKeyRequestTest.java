@@ -1,21 +1,18 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.simulation.disk.Volume;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import meridian.protocol.wire.Bytes;
-import meridian.protocol.act.Act;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import meridian.protocol.act.Act;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.wire.Bytes;
 import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
@@ -103,7 +100,8 @@ class StaleKeyRequestTest {
     }
 
     private static boolean isNotice(Bytes act) {
-        return Act.fromBytes(act) instanceof Act.DatedVotingKey key && key.dated().isNotice();
+        return Act.fromBytes(act) instanceof Act.DatedVotingKey key
+                && key.dated().isNotice();
     }
 
     private static void loseTheQuorumAt(Predicate<Bytes> act) {

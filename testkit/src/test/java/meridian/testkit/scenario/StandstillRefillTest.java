@@ -1,41 +1,37 @@
 package meridian.testkit.scenario;
 
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import meridian.protocol.message.ConsensusMessage.OfferAct;
-import meridian.protocol.act.Word;
-import meridian.protocol.act.Act;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
-import meridian.protocol.act.Moment;
+import java.util.concurrent.atomic.AtomicReference;
+import meridian.protocol.act.Act;
 import meridian.protocol.act.Wait;
+import meridian.protocol.act.Word;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.MembershipMessage.Waited;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Parameter;
-import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Allowances must come back while ledger time stands still, after every clock was two hours fast for a second.
 class StandstillRefillTest {

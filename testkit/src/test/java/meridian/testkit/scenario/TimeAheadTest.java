@@ -1,21 +1,17 @@
 package meridian.testkit.scenario;
 
-import meridian.protocol.message.FollowMessage;
-import meridian.protocol.message.ConsensusMessage;
-import meridian.protocol.wire.Bytes;
-import meridian.protocol.act.Act;
-import java.util.List;
-import java.util.ArrayList;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.Plots.assertServes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import meridian.protocol.act.Change;
+import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.FollowMessage;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
@@ -97,7 +93,9 @@ class TimeAheadTest {
 
         consortium.runFor(ofSeconds(45));
         assertTrue(consortium.roster().isSeated(slow.name()), "it had no time to start");
-        consortium.within(ofSeconds(25)).await("its swap", () -> !consortium.roster().isSeated(slow.name()));
+        consortium
+                .within(ofSeconds(25))
+                .await("its swap", () -> !consortium.roster().isSeated(slow.name()));
     }
 
     @Test
@@ -116,7 +114,9 @@ class TimeAheadTest {
             consortium.runFor(ofMillis(100));
         }
         starved.end();
-        consortium.within(ofSeconds(10)).await("it is current", standby.replica().catchup()::isCurrent);
+        consortium
+                .within(ofSeconds(10))
+                .await("it is current", standby.replica().catchup()::isCurrent);
     }
 
     @Test
