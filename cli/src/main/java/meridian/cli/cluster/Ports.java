@@ -27,6 +27,10 @@ public final class Ports {
         }
     }
 
+    public static void requireFree(int port) {
+        if (!isFree(port)) throw new CommandFailure("port " + port + " is in use or not allowed");
+    }
+
     /// The first port of `count` free ones in a row. It stays below the ephemeral ones, unless `from` is among them.
     public static int firstFreeRange(int from, int count) {
         int end = from < FIRST_EPHEMERAL ? FIRST_EPHEMERAL : PORTS;

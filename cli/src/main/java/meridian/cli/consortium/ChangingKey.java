@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import meridian.protocol.crypto.Signer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
+import meridian.transport.process.SecretFiles;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
 /// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
@@ -29,9 +30,9 @@ record ChangingKey(Path file) {
         DurableFiles.move(sibling(".next"), file);
     }
 
-    /// Keeps the old key until [#confirm] or [#undo].
+    /// Keeps the old key until [#confirm] or [#undo]. At every step the node has a key to start with.
     void adoptOnTrial() throws IOException {
-        DurableFiles.move(file, sibling(".old"));
+        copyTo(".old");
         adopt();
     }
 
@@ -42,8 +43,12 @@ record ChangingKey(Path file) {
     /// Does nothing unless a key is on trial.
     void undo() throws IOException {
         if (!Files.exists(sibling(".old"))) return;
-        if (Files.exists(file)) DurableFiles.move(file, sibling(".next"));
+        if (!hasNext()) copyTo(".next");
         DurableFiles.move(sibling(".old"), file);
+    }
+
+    private void copyTo(String suffix) throws IOException {
+        DurableFiles.replace(sibling(suffix), Files.readAllBytes(file), SecretFiles.ownerOnly());
     }
 
     private Path sibling(String suffix) {

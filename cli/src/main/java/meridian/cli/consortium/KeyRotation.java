@@ -3,6 +3,7 @@ package meridian.cli.consortium;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +14,8 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Processes;
+import meridian.gateway.GatewaySettings;
+import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Scope;
 import meridian.gateway.iso.SaltFile;
 import meridian.protocol.act.Change;
@@ -40,6 +43,7 @@ final class KeyRotation {
     void rotate(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
         boolean isOnlyOne = kind == Change.KeyKind.GOVERNANCE || kind == Change.KeyKind.TREASURY;
         if (keepsOld && isOnlyOne) throw new CommandFailure("a bank has one key of that kind, so none can be kept");
+        if (!keepsOld && !isOnlyOne) requireGatewaysToRead(kind);
         if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
         if (keepsOld && !key.hasNext() && inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND) {
@@ -58,6 +62,32 @@ final class KeyRotation {
         }
         key.adopt();
         if (!isOnlyOne) finish(fresh.key(), kind, keepsOld);
+    }
+
+    /// One that reads a copy would go on with the old key, and could not pay once that is revoked.
+    private void requireGatewaysToRead(Change.KeyKind kind) throws IOException {
+        Path replaced = located(own.keyFile(kind));
+        for (Entry gateway : own.gateways()) {
+            if (!gateway.host().equals(cluster.file().thisHost())) throw readsCopy(gateway, gateway.host());
+            for (HostedBank bank :
+                    GatewaySettings.read(cluster.settingsOf(gateway)).banks()) {
+                Path read = kind == Change.KeyKind.PAYMENT ? bank.paymentKey() : bank.gatewayKey();
+                boolean isRight = !bank.bank().equals(own.name())
+                        || located(read).equals(replaced)
+                        || read.toRealPath().equals(replaced);
+                if (!isRight) throw readsCopy(gateway, read.toString());
+            }
+        }
+    }
+
+    /// The name that a rename would replace, which for a link is the link itself.
+    private static Path located(Path file) throws IOException {
+        return file.toAbsolutePath().resolveSibling(".").toRealPath().resolve(file.getFileName());
+    }
+
+    private static CommandFailure readsCopy(Entry gateway, String place) {
+        return new CommandFailure(gateway + " has its own copy of that key, at " + place
+                + "; rotate with --keep-old, and give it the new one before you revoke the old");
     }
 
     private void finish(PublicKey adopted, Change.KeyKind kind, boolean keepsOld)

@@ -1,5 +1,7 @@
 package meridian.cli.consortium;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,22 @@ final class NodeChanges {
         void make() throws IOException;
     }
 
+    /// Where a node was reached, and where it listened, when its move began.
+    private record Before(Address advertised, Address listen) {
+        static Before read(Path file) throws IOException {
+            String[] words = Files.readString(file).split(" ", 2);
+            return new Before(Address.parse(words[0]), Address.parse(words[1]));
+        }
+
+        /// It stays on an interface that its operator has chosen.
+        Address listeningAfterMoveTo(Address to) {
+            if (listen.port() != advertised.port()) return listen;
+            boolean isUsual = listen.equals(BankFolder.listening(advertised));
+            boolean leavesItsHost = listen.equals(advertised) && !to.host().equals(advertised.host());
+            return isUsual || leavesItsHost ? BankFolder.listening(to) : new Address(listen.host(), to.port());
+        }
+    }
+
     private final Cluster cluster;
     private final OwnBank own;
     private final Entry node;
@@ -62,26 +80,29 @@ final class NodeChanges {
 
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
     void move(Address to) throws IOException, InterruptedException {
-        Path file = cluster.settingsOf(node);
-        Path unfinished = file.resolveSibling("moving");
-        Address from =
-                OwnNodes.stateOf(cluster).roster().requireNode(node.name()).address();
-        Address listen = Objects.requireNonNullElse(NodeSettings.read(file).listen(), from);
+        Path unfinished = cluster.settingsOf(node).resolveSibling("moving");
+        Before before = Files.exists(unfinished) ? Before.read(unfinished) : before();
+        Address next = before.listeningAfterMoveTo(to);
         var change = new Change.MoveNode(node.name(), to);
-        Address next = BankFolder.listening(to);
-        if (!Files.exists(unfinished) && (!listen.equals(BankFolder.listening(from)) || listen.equals(next))) {
-            if (!from.equals(to)) own.enact(change);
+        if (next.equals(before.listen()) && !Files.exists(unfinished)) {
+            // Even if it seems to be in force: a node that nobody can reach has not heard of its last move.
+            own.enact(change);
             return;
         }
-        if (to.port() != listen.port() && to.port() != from.port()) requireFree(to.port());
+        // A node that cannot listen at its new address could not hear of its move back.
+        if (next.port() != before().listen().port()) Ports.requireFree(next.port());
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
-        DurableFiles.replace(unfinished, new byte[0]);
+        DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         switchOver(
-                change,
-                listed -> listed.address().equals(to),
-                () -> listenOn(next),
-                () -> listenOn(BankFolder.listening(from)));
+                change, listed -> listed.address().equals(to), () -> listenOn(next), () -> listenOn(before.listen()));
         DurableFiles.delete(unfinished);
+    }
+
+    private Before before() throws IOException {
+        Address advertised =
+                OwnNodes.stateOf(cluster).roster().requireNode(node.name()).address();
+        Address listen = NodeSettings.read(cluster.settingsOf(node)).listen();
+        return new Before(advertised, Objects.requireNonNullElse(listen, advertised));
     }
 
     private void listenOn(Address address) throws IOException {
@@ -89,11 +110,6 @@ final class NodeChanges {
         DurableFiles.replace(
                 file,
                 Json.toBytes(Json.parse(Files.readAllBytes(file)).asObject().put("listen", address.toString())));
-    }
-
-    /// Once the ledger has the address, a node that cannot listen there could not hear of its move back.
-    private static void requireFree(int port) {
-        if (!Ports.isFree(port)) throw new CommandFailure("port " + port + " is in use or not allowed");
     }
 
     private void switchOver(Change.Own change, Predicate<Node> isDone, Edit edit, Edit undo)

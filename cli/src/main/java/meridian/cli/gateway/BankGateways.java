@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.Ports;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
@@ -18,11 +19,24 @@ import meridian.protocol.roster.Bank;
 import meridian.server.process.SettingsFile;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One bank's writer and spares, as a cluster's folder describes them. Settings are edited as JSON, which keeps their
 /// paths relative.
 record BankGateways(Cluster cluster, String bank) {
+    /// The settings that name a file which a spare shares with its writer.
+    private static final List<String> SHARED_PATHS = List.of(
+            "genesis",
+            "payment_key",
+            "gateway_key",
+            "token_file",
+            "file",
+            "tls_certificate",
+            "tls_key",
+            "folder",
+            "secret_key_file");
+
     Entry writer() {
         return cluster.gatewayOf(bank).orElseThrow(() -> new CommandFailure("unknown bank " + bank));
     }
@@ -52,21 +66,26 @@ record BankGateways(Cluster cluster, String bank) {
         return listed.index();
     }
 
-    /// A process beside the writer's, with the same keys and token.
+    /// A process beside the writer's, with the same keys and token. Run again, it returns the same one.
     Entry addSpare(int port) throws IOException {
         Entry writer = requireLocal(writer());
         String name = unusedName();
         ObjectNode settings = settingsOf(writer).put("name", name).put("data", "data");
         ObjectNode part = partIn(settings).put("spare", true);
         settings.putArray("banks").add(part);
+        rebasePaths(settings, Path.of("..", writer.name()));
         ObjectNode http = settings.withObjectProperty("http");
         http.put("listen", new Address(Address.parse(Json.text(http, "listen")).host(), port).toString());
 
         URI base = URI.create(writer.url());
         String url = base.getScheme() + "://" + base.getHost() + ":" + port;
+        for (Entry earlier : cluster.file().spares()) {
+            if (earlier.bank().equals(bank) && earlier.url().equals(url)) return earlier;
+        }
         if (cluster.processes().stream().anyMatch(process -> process.url().equals(url))) {
             throw new CommandFailure("another process of the cluster has the port " + port);
         }
+        Ports.requireFree(port);
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
         save(spare, settings);
@@ -75,6 +94,15 @@ record BankGateways(Cluster cluster, String bank) {
                 Stream.concat(cluster.file().spares().stream(), Stream.of(spare))
                         .toList());
         return spare;
+    }
+
+    private static void rebasePaths(ObjectNode settings, Path writersFolder) {
+        for (String field : SHARED_PATHS) {
+            for (JsonNode parent : settings.findParents(field)) {
+                Path path = writersFolder.resolve(Json.text(parent, field)).normalize();
+                parent.asObject().put(field, path.toString());
+            }
+        }
     }
 
     /// Every other gateway becomes a spare first, so that only this one opens unasked after an outage.

@@ -97,8 +97,7 @@ public final class BankFolder {
             return describedBefore(plan, described);
         if (Files.exists(cluster.dir().resolve(plan.name()))) {
             // One that has never run is what an interrupted attempt left.
-            if (Files.exists(described.resolveSibling("log")))
-                throw new CommandFailure(cluster.dir() + " already holds " + plan.name());
+            if (hasRun(described)) throw new CommandFailure(cluster.dir() + " already holds " + plan.name());
             RemovedNodes.setAside(cluster, plan.name());
         }
         var files = new ProcessFiles(cluster.dir());
@@ -110,14 +109,18 @@ public final class BankFolder {
         return node;
     }
 
-    /// For a proposal that was not written, or has expired.
+    /// For a proposal that was not written, or has expired. A node that has run may have changed its keys.
     private static NodeDescription describedBefore(NodePlan plan, Path described) {
-        if (Files.exists(described)) {
+        if (Files.exists(described) && !hasRun(described)) {
             NodeDescription node = PublicFiles.read(described, json -> NodeDescription.fromJson(Json.parse(json)));
             if (node.address().equals(plan.address()) && node.location().equals(plan.location())) return node;
         }
         throw new CommandFailure(
                 "the folder already holds " + plan.name() + "; 'meridian bank remove-node' takes it out");
+    }
+
+    private static boolean hasRun(Path described) {
+        return Files.exists(described.resolveSibling("log"));
     }
 
     /// Where a node that others reach at this address listens.

@@ -1,6 +1,7 @@
 package meridian.cli.layout;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -101,9 +102,9 @@ final class ProcessFiles {
                 http.settings(),
                 Path.of(TOKEN),
                 Path.of(READ_TOKEN));
-        Token.create(dir.resolve(name, READ_TOKEN));
-        DurableFiles.write(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
-        return entry(name, bank, http, Token.create(dir.resolve(name, TOKEN)));
+        token(dir.resolve(name, READ_TOKEN));
+        DurableFiles.replace(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
+        return entry(name, bank, http, token(dir.resolve(name, TOKEN)));
     }
 
     /// Makes the banks' tokens too, and returns an entry for each bank.
@@ -111,7 +112,7 @@ final class ProcessFiles {
         var entries = new ArrayList<Entry>();
         for (String bank : banks) {
             BankTokens.createMissing(dir.resolve(BANKS, bank));
-            entries.add(entry(name, bank, http, Token.create(dir.resolve(BANKS, bank, TOKEN))));
+            entries.add(entry(name, bank, http, token(dir.resolve(BANKS, bank, TOKEN))));
         }
         writeGatewaySettings(name, banks, http, batchTick, false);
         return entries;
@@ -141,7 +142,12 @@ final class ProcessFiles {
         var settings =
                 new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick);
         SecretFiles.createFolder(dir.resolve(name));
-        DurableFiles.write(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
+        DurableFiles.replace(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
+    }
+
+    /// An attempt that was interrupted may have made it.
+    private static String token(Path file) {
+        return Files.exists(file) ? SecretFiles.read(file) : Token.create(file);
     }
 
     /// A host's name may stand for an address that is not its own, as behind NAT, so it listens on all that are.

@@ -83,6 +83,10 @@ class ConsortiumTest {
             run(bank, "genesis build --currency EUR --accounts-file=" + accounts, published(FOUNDERS, ".bank.json"));
         }
         assertEquals(1, exitCode("Alder", "genesis accept", published(FOUNDERS.subList(0, 3), ".endorsement.json")));
+        // A step that fails half way is run again.
+        Path inTheWay = Files.createFile(root.resolve("Alder/gateway-Alder"));
+        assertEquals(1, exitCode("Alder", "genesis accept", published(FOUNDERS, ".endorsement.json")));
+        Files.delete(inTheWay);
         for (String bank : FOUNDERS) {
             run(bank, "genesis accept --gateway-port " + (portOf(bank) + 2), published(FOUNDERS, ".endorsement.json"));
         }

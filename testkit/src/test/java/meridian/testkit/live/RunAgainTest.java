@@ -1,10 +1,13 @@
 package meridian.testkit.live;
 
+import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +17,7 @@ import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnNodes;
 import meridian.node.NodeSettings;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Roster;
 import meridian.testkit.TestPorts;
@@ -120,6 +124,99 @@ class RunAgainTest {
             whole.save();
         }
         assertTrue(roster().requireBank("B03").mayPay(old));
+    }
+
+    @Test
+    void aRotationRevokesNoKeyThatAGatewayReadsFromAnotherFile() throws Exception {
+        PublicKey old = roster().requireBank("B04").paymentKeys().getFirst();
+        Path settings = cluster().settingsOf(cluster().process("gateway-1"));
+        String usual = Files.readString(settings);
+        DurableFiles.copy(dir.resolve("banks/B04/payment.key"), dir.resolve("copy.key"));
+        Files.writeString(settings, usual.replace("banks/B04/payment.key", "copy.key"));
+        try {
+            assertEquals(1, exitCode("bank rotate-key payment --bank B04"));
+        } finally {
+            Files.writeString(settings, usual);
+        }
+        assertEquals(List.of(old), roster().requireBank("B04").paymentKeys());
+    }
+
+    @Test
+    void aNodeThatListensOnOneInterfaceMovesToItsNewPortThere() throws Exception {
+        run("bank move core-2 localhost:" + (basePort + 32));
+        listenOn("core-2", new Address("127.0.0.1", basePort + 32));
+        run("bank move core-2 localhost:" + (basePort + 34));
+        assertEquals(
+                new Address("127.0.0.1", basePort + 34),
+                NodeSettings.read(cluster().settingsOf(cluster().node("core-2")))
+                        .listen());
+    }
+
+    @Test
+    void aNodeThatNeverHeardOfItsMoveIsMovedBack() throws Exception {
+        Address right = roster().requireNode("watcher-1").address();
+        run("down watcher-1");
+        listenOn("watcher-1", new Address("127.0.0.1", basePort + 36));
+        run("bank move watcher-1 127.0.0.1:" + (basePort + 38));
+        listenOn("watcher-1", right);
+        run("start watcher-1");
+
+        Cluster whole = cluster();
+        var alone = whole.file();
+        for (var node : whole.nodes()) alone = node.name().equals("watcher-1") ? alone : alone.withoutNode(node);
+        new Cluster(dir, alone).save();
+        try {
+            eventually("the move exits with 0", () -> exitCode("bank move watcher-1 " + right) == 0);
+        } finally {
+            whole.save();
+        }
+        assertEquals(right, roster().requireNode("watcher-1").address());
+    }
+
+    @Test
+    void aSpareThatCannotStartIsNotLeftInTheLayout() throws Exception {
+        try (var taken = new ServerSocket(basePort + 40, 1, InetAddress.getLoopbackAddress())) {
+            assertEquals(1, exitCode("gateway add-spare B01 --port " + taken.getLocalPort()));
+        }
+        assertEquals(List.of(), cluster().file().spares());
+    }
+
+    @Test
+    void aSpareReadsTheFilesThatItsWriterHasBesideItsSettings() throws Exception {
+        Cluster whole = cluster();
+        Path settings = whole.settingsOf(whole.process("gateway-1"));
+        String usual = Files.readString(settings);
+        DurableFiles.copy(dir.resolve("banks/B01/token"), settings.resolveSibling("own.token"));
+        Files.writeString(settings, usual.replace("../banks/B01/token", "own.token"));
+        String add = "gateway add-spare B01 --port " + (basePort + 44);
+        try {
+            run(add);
+            run(add);
+            assertEquals(1, cluster().file().spares().size());
+        } finally {
+            for (var spare : cluster().file().spares()) new Processes(cluster()).kill(spare);
+            Files.writeString(settings, usual);
+            whole.save();
+        }
+    }
+
+    @Test
+    void aNodeThatHasRunIsNotProposedAgainWithItsFirstKeys() throws Exception {
+        String propose = "propose add-node watcher-old=127.0.0.1:" + (basePort + 42) + " --bank B01 --out ";
+        run(propose + dir.resolve("once.json"));
+        run("start watcher-old");
+        try {
+            assertEquals(1, exitCode(propose + dir.resolve("twice.json")));
+        } finally {
+            run("bank remove-node watcher-old");
+        }
+    }
+
+    private static void listenOn(String node, Address address) throws IOException {
+        Path settings = cluster().settingsOf(cluster().node(node));
+        Files.write(
+                settings,
+                Json.toBytes(Json.parse(Files.readAllBytes(settings)).asObject().put("listen", address.toString())));
     }
 
     private static void enact(String change) {
