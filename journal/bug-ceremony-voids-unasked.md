@@ -14,4 +14,18 @@
 
 **Cost.** None.
 
-**An independent check** found that no plan can keep a certificate of which no report has a trace, but that it need not be voided unasked. The ceremony could ask for `--void-lost-blocks` whenever too few members report from whole disks.
+## A certificate of which no report has a trace
+
+**Found by** an independent check of the argument above: no plan can keep it, but it need not be voided unasked.
+
+**Fix.** A report, now of version 3, names the voting keys whose records it read whole, and says whether every gateway of the bank had certificates. `plan` and `sign` ask for `--void-lost-blocks` unless 2f+1 members are whole, or f+1 are and every bank speaks for its gateways (`Doubt`). Asking whenever fewer than 2f+1 are whole would ask in every ceremony after lost disks, and teach banks to add the option blindly.
+
+**Left.** A report cannot tell an old copy of a disk from the newest, nor a gateway that was wiped and started again from one that lost nothing.
+
+**Test.** `UnseenCertificatesTest` and `ConsortiumTest`.
+
+**Cost.** A ceremony after lost disks needs the option if any bank stays away.
+
+## One false date let stale reports pass
+
+**Found by** reading, in a model-run test of the ceremony. Where ledger time is ahead, reports were dated against the earliest that claimed to hold the ledger's end, so one liar could let a report of an earlier ceremony stand in for an absent bank. They are now dated against the latest q - f, of the q that must sign. `ReportsTest.oneBanksFalseDateLetsNoReportOfAnEarlierCeremonyPass` shows it.

@@ -192,16 +192,17 @@ class Consortium:
         self.admitted.add(bank.name)
         bank.run("up", *up_options)
 
-    def restart(self, parties, after_a_fork=False):
+    def restart(self, parties, after_a_fork=False, may_void=False):
         """Holds the restart ceremony, and returns the folder of its files."""
         reports = self.shared / f"restart-{time.monotonic_ns()}"
         at_once(lambda bank: bank.run("restart", "report", "--out", reports), parties)
         if after_a_fork:
             parties = self.agree_on_a_branch(parties, reports)
         plan = reports / "restart.json"
-        parties[0].run("restart", "plan", "--out", plan, *reports.glob("*.report.json"))
+        consent = ["--void-lost-blocks"] if may_void or after_a_fork else []
+        parties[0].run("restart", "plan", *consent, "--out", plan, *reports.glob("*.report.json"))
         for bank in parties:
-            bank.run("restart", "sign", plan)
+            bank.run("restart", "sign", *consent, plan)
         at_once(lambda bank: bank.run("restart", "finish", plan), parties)
         return reports
 
@@ -213,7 +214,8 @@ class Consortium:
                 abandoned.add(bank)
 
         def trial(bank):
-            return bank.attempt("restart", "plan", "--out", reports / f"trial-{bank.name}.json", *reports.glob("*.report.json"))
+            return bank.attempt("restart", "plan", "--void-lost-blocks", "--out", reports / f"trial-{bank.name}.json",
+                                *reports.glob("*.report.json"))
 
         abandoned = set()
         blocks = {bank: json.loads((reports / f"{bank.name}.report.json").read_text()).get("certified_block") for bank in parties}

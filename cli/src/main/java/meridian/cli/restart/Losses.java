@@ -5,6 +5,9 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.consortium.OwnBank;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.ResultCertificate;
+import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
 import picocli.CommandLine.Option;
@@ -25,6 +28,11 @@ final class Losses {
         List<String> reporters =
                 plan.reports().stream().map(signed -> signed.report().bank()).toList();
         review(plan.dropped(), reporters);
+        Doubt.about(plan).ifPresent(doubt -> {
+            if (!accepted)
+                throw new CommandFailure(doubt.describe() + ": get more reports, or go on with --void-lost-blocks");
+            Terminal.note("Going on although " + doubt.describe());
+        });
         List<String> absent = plan.banks().roster().banks().stream()
                 .map(Bank::name)
                 .filter(bank -> !reporters.contains(bank))
@@ -58,9 +66,14 @@ final class Losses {
         }
     }
 
-    /// A gateway stores only some of the certificates that it sees.
+    /// A gateway stores only some of the certificates that it sees. A bank with no ledger to replay on must still
+    /// keep those that it has presented itself.
     void requireReached(OwnBank bank, Plan plan) {
-        long seen = Withdrawal.seenHeight(bank);
+        long seen = Withdrawal.reportOf(bank).report().backing().results().stream()
+                .map(ResultCertificate::commit)
+                .filter(result -> result.epoch() >= plan.order().epoch())
+                .mapToLong(Commit::height)
+                .reduce(Withdrawal.seenHeight(bank), Math::max);
         if (seen >= plan.last().height() && !accepted) {
             throw new CommandFailure("the gateway of " + bank.name() + " saw height " + seen
                     + " certified, and no report holds that block" + ADVICE);

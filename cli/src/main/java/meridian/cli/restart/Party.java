@@ -31,11 +31,18 @@ final class Party {
     String node;
 
     List<OwnBank> banks() throws IOException {
+        return names.isEmpty() ? allBanks() : banksNamed(names);
+    }
+
+    /// Their gateways are held and freed together, whichever of them are named.
+    List<OwnBank> allBanks() throws IOException {
+        return banksNamed(dir.open().gateways().stream().map(Entry::bank).toList());
+    }
+
+    private List<OwnBank> banksNamed(List<String> wanted) throws IOException {
         Cluster cluster = dir.open();
         var banks = new ArrayList<OwnBank>();
-        for (String name :
-                names.isEmpty() ? cluster.gateways().stream().map(Entry::bank).toList() : names)
-            banks.add(OwnBank.of(cluster, name));
+        for (String name : wanted) banks.add(OwnBank.of(cluster, name));
         return banks;
     }
 

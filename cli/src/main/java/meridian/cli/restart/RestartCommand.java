@@ -2,7 +2,6 @@ package meridian.cli.restart;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Startup;
 import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
@@ -22,7 +22,6 @@ import meridian.cli.consortium.OwnNodes;
 import meridian.cli.restart.RestartFiles.PlanFile;
 import meridian.client.store.EarlyFile;
 import meridian.protocol.committee.Member;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
@@ -33,6 +32,7 @@ import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
@@ -49,6 +49,8 @@ import picocli.CommandLine.Parameters;
         description = "Bring the ledger back after more than f members are lost for good. Takes over two thirds of the"
                 + " banks that are not suspended.")
 public final class RestartCommand extends CommandGroup {
+    private static final int LOOKS_AFTER_A_START = 5;
+
     @Command(
             description =
                     "Step 1, every bank: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
@@ -78,6 +80,7 @@ public final class RestartCommand extends CommandGroup {
         Withdrawal.holdGateways(cluster, banks);
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);
+            for (Entry node : bank.nodes()) new Promises(bank).keepOut(node);
             PublicFiles.publish(
                     out.resolve(bank.name() + ".report.json"),
                     Json.toBytes(party.files().toJson(Withdrawal.report(bank, otherGateways))));
@@ -112,7 +115,9 @@ public final class RestartCommand extends CommandGroup {
         }
     }
 
-    @Command(description = "Step 3, every bank: replay the plan on your own node, and add your signature to its file.")
+    @Command(
+            description =
+                    "Step 3, every bank: replay the plan on your own node, and add your signature to its file. Your nodes then stay out until a restart is finished.")
     void sign(@Mixin Party party, @Mixin Losses losses, @Parameters(paramLabel = "PLAN") Path file)
             throws IOException, InterruptedException {
         PlanFile offered = party.files().readPlan(file);
@@ -121,15 +126,22 @@ public final class RestartCommand extends CommandGroup {
         List<OwnBank> banks = party.banks();
         losses.review(plan);
         for (OwnBank bank : banks) {
+            new Promises(bank).requireFreeToSign(plan.order());
             requireCovered(bank, plan);
             losses.requireReached(bank, plan);
         }
+        var approvals = new ArrayList<>(offered.approvals());
+        var running = new ArrayList<>(
+                banks.stream().flatMap(bank -> bank.nodes().stream()).toList());
         try (var node = party.stopBestNode().orElse(null)) {
             if (node == null) requireVouchedFor(offered, party.founding().domain());
             else node.rehearse().confirm(plan, reports);
+            for (OwnBank bank : banks) approvals.add(new Promises(bank).sign(plan));
+            // Before it starts again, or it could follow the old committee beyond the plan.
+            if (node != null && running.removeIf(entry -> entry.name().equals(node.name())))
+                Abstention.begin(node.disk(), plan.order().epoch());
         }
-        var approvals = new ArrayList<>(offered.approvals());
-        for (OwnBank bank : banks) approvals.add(approveOnce(bank, plan.order()));
+        for (Entry node : running) new Promises(OwnBank.of(party.dir.open(), node.bank())).keepOut(node);
         Terminal.note(summary(plan));
         PublicFiles.publish(
                 file, Json.toBytes(party.files().toJson(new PlanFile(plan, Approvals.merged(approvals.stream())))));
@@ -150,49 +162,110 @@ public final class RestartCommand extends CommandGroup {
         var copies = files.stream().map(party.files()::readPlan).toList();
         Plan plan = copies.getFirst().plan();
         Reports reports = plan.check(party.founding());
-        var offered = copies.stream()
-                .flatMap(copy -> copy.approvals().stream())
-                .distinct()
-                .toList();
-        var approvals = Approvals.valid(
-                offered, plan.order(), plan.banks().roster(), party.founding().domain());
-        EpochChain chain = party.founding()
-                .extend(plan.handovers())
-                .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
-        List<Handover> handovers = chain.handoversTo(chain.epoch());
-        var contacts = new RosterFile(
-                chain.domain().ledger(),
-                plan.banks().certificate().statement().height(),
-                plan.banks().roster(),
-                handovers);
-
+        for (OwnBank bank : party.allBanks()) requireNotOutdated(bank, plan);
+        var offered = new ArrayList<Approval>();
+        copies.forEach(copy -> offered.addAll(copy.approvals()));
         try (var node = party.stopBestNode().orElse(null)) {
+            // The last signer may have shown its signature only to nodes.
+            if (node != null
+                    && node.storedEpochs().endOf(plan.last().epoch()) instanceof Handover.Restarted(var heard, var _)
+                    && heard.order().equals(plan.order())) offered.addAll(heard.approvals());
+            List<Handover> handovers = handoversOf(plan, offered, party.founding());
             if (node != null) install(node, plan, reports, handovers);
+            var contacts = new RosterFile(
+                    cluster.genesis().hash(),
+                    plan.banks().certificate().statement().height(),
+                    plan.banks().roster(),
+                    handovers);
+            DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
         }
-        DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
+        for (OwnBank bank : party.allBanks()) new Promises(bank).finished();
         Withdrawal.end(cluster, party.banks());
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.out().println(summary(plan));
     }
 
+    @Command(description = "Promise never to sign this plan. Enough refusals free the banks that have signed it.")
+    void refuse(
+            @Mixin Party party,
+            @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
+            @Parameters(paramLabel = "PLAN") Path file)
+            throws IOException {
+        Plan plan = party.files().readPlan(file).plan();
+        DurableFiles.createFolder(out);
+        for (OwnBank bank : party.banks()) {
+            PublicFiles.publish(
+                    out.resolve(bank.name() + ".refusal.json"),
+                    Json.toBytes(party.files().toJson(new Promises(bank).refuse(plan.order()))));
+        }
+    }
+
     @Command(description = "Call the ceremony off at your bank once the ledger runs without it, and start everything.")
-    void cancel(@Mixin Party party) throws IOException, InterruptedException {
+    void cancel(
+            @Mixin Party party,
+            @Parameters(paramLabel = "REFUSAL", description = "If you have signed a plan: the other banks' refusals.")
+                    @Nullable
+                    List<Path> files)
+            throws IOException, InterruptedException {
         Cluster cluster = party.dir.open();
         List<OwnBank> banks = party.banks();
-        try (var nodes = new OwnNodes(cluster)) {
-            if (!nodes.seeProgress())
-                throw new CommandFailure(
-                        "no node here sees the ledger advance, so the ceremony may yet take place; see 'meridian status'");
+        var refusals = new ArrayList<Approval>();
+        for (Path file : Objects.requireNonNullElse(files, List.<Path>of()))
+            refusals.addAll(party.files().readRefusal(file));
+        boolean hadSigned = false;
+        for (OwnBank bank : party.allBanks()) {
+            var promises = new Promises(bank);
+            var open = promises.open();
+            if (open.isPresent()) promises.callOff(open.get(), refusals);
+            hadSigned |= open.isPresent();
+        }
+        if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
+            String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
+            if (!hadSigned) throw new CommandFailure(stalled + "; see 'meridian status'");
+            Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
+            return;
         }
         long epoch = OwnNodes.bestKnownRoster(cluster).committee().epoch();
-        for (OwnBank bank : banks) {
-            if (Files.exists(promiseOf(bank, epoch)))
+        for (OwnBank bank : party.allBanks()) {
+            // Release 2.0.0 kept only this of a signature.
+            if (new Promises(bank).hasSignedIn(epoch))
                 throw new CommandFailure(bank.name() + " has signed a restart of epoch " + epoch
                         + ", which may yet void what that committee certifies");
         }
         Withdrawal.end(cluster, banks);
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.note("The ceremony is called off here");
+    }
+
+    private static boolean seeProgress(Cluster cluster, int looks) throws IOException, InterruptedException {
+        try (var nodes = new OwnNodes(cluster)) {
+            for (int look = 1; !nodes.seeProgress(); look++) {
+                if (look == looks) return false;
+                Thread.sleep(Duration.ofSeconds(2));
+            }
+            return true;
+        }
+    }
+
+    /// From the genesis to the new committee. Refuses unless the consortium has signed.
+    private static List<Handover> handoversOf(Plan plan, List<Approval> offered, EpochChain founding) {
+        var approvals = Approvals.valid(
+                offered.stream().distinct().toList(), plan.order(), plan.banks().roster(), founding.domain());
+        EpochChain chain = founding.extend(plan.handovers())
+                .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
+        return chain.handoversTo(chain.epoch());
+    }
+
+    /// The file of an earlier ceremony must not end a later one.
+    private static void requireNotOutdated(OwnBank bank, Plan plan) {
+        long signed =
+                new Promises(bank).open().map(open -> open.order().epoch()).orElse(0L);
+        Certificate<Commit> reported = Withdrawal.hasReported(bank)
+                ? Withdrawal.reportOf(bank).report().certificate()
+                : null;
+        if (Math.max(signed, reported == null ? 0 : reported.statement().epoch())
+                > plan.last().epoch())
+            throw new CommandFailure("this plan ends an earlier epoch than " + bank.name() + " has since reported on");
     }
 
     /// The bank's other nodes fetch the restart like any block.
@@ -205,7 +278,7 @@ public final class RestartCommand extends CommandGroup {
             if (end != null && end.last().equals(plan.last())) return;
             throw new CommandFailure(
                     node.name() + " has left epoch " + plan.last().epoch()
-                            + " without this restart, so the old committee has gone on; see 'meridian restart cancel'");
+                            + " without this restart, so the old committee has gone on, or another restart was finished");
         }
         var rehearsal = node.rehearse();
         rehearsal.confirm(plan, reports);
@@ -229,10 +302,6 @@ public final class RestartCommand extends CommandGroup {
         return Withdrawal.heightAt(cluster, cluster.gatewayProcesses()) > seen;
     }
 
-    private static Path promiseOf(OwnBank bank, long epoch) {
-        return bank.folder().resolve("restart-of-epoch-" + epoch);
-    }
-
     private static void requireCovered(OwnBank bank, Plan plan) {
         Report.Signed own = Withdrawal.reportOf(bank);
         if (plan.reports().stream().noneMatch(report -> report.signature().equals(own.signature()))) {
@@ -249,16 +318,6 @@ public final class RestartCommand extends CommandGroup {
             throw new CommandFailure("no node here holds the ledger to check the plan on, so " + needed
                     + " other banks must sign it first");
         }
-    }
-
-    /// Two restarts of one epoch would be a fork, so the promise is on disk before the signature leaves.
-    private static Approval approveOnce(OwnBank bank, Restart.Order order) throws IOException {
-        Path promise = promiseOf(bank, order.epoch());
-        if (Files.exists(promise) && !PublicFiles.read(promise, Hash::of).equals(order.hash())) {
-            throw new CommandFailure(bank.name() + " has already signed another restart of epoch " + order.epoch());
-        }
-        DurableFiles.replace(promise, order.hash().encoded());
-        return bank.approve(order);
     }
 
     private static String summary(Plan plan) {

@@ -4,6 +4,7 @@ import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import meridian.cli.PublicFiles;
 import meridian.cli.consortium.Approvals;
 import meridian.protocol.crypto.Hash;
@@ -18,12 +19,12 @@ import meridian.replica.restart.Report;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/// The two files of a restart ceremony. What they say in words is checked against what is signed.
+/// The files of a restart ceremony. What they say in words is checked against what is signed.
 public final class RestartFiles {
-    private static final String REPORT = "meridian-restart-report/2";
-    private static final String FIRST_REPORT = "meridian-restart-report/1";
+    private static final String REPORT = "meridian-restart-report/";
     private static final String PLAN = "meridian-restart/2";
     private static final String FIRST_PLAN = "meridian-restart/1";
+    private static final String REFUSAL = "meridian-restart-refusal/1";
 
     /// A plan with the approvals that it has gathered.
     public record PlanFile(Plan plan, List<Approval> approvals) {}
@@ -37,7 +38,11 @@ public final class RestartFiles {
     public Report.Signed readReport(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = Json.parse(bytes);
-            ofThisLedger(json, hasFormat(json, FIRST_REPORT) ? FIRST_REPORT : REPORT);
+            int version = IntStream.range(1, Report.VERSION)
+                    .filter(older -> hasFormat(json, REPORT + older))
+                    .findFirst()
+                    .orElse(Report.VERSION);
+            ofThisLedger(json, REPORT + version);
             Report.Signed report = Reader.decode(Json.hex(json, "report"), Report.Signed::read);
             Claims.requireSame(json, claimsOf(report).set("report", json.get("report")));
             return report;
@@ -57,6 +62,15 @@ public final class RestartFiles {
         });
     }
 
+    /// The signatures in a refusal, not yet known to be valid.
+    List<Approval> readRefusal(Path file) {
+        return PublicFiles.read(file, bytes -> Approvals.fromJson(ofThisLedger(Json.parse(bytes), REFUSAL)));
+    }
+
+    ObjectNode toJson(Approval refusal) {
+        return Approvals.addTo(headed(REFUSAL), List.of(refusal));
+    }
+
     public ObjectNode toJson(Report.Signed signed) {
         return claimsOf(signed).put("report", new Bytes(signed.encoded()).toString());
     }
@@ -67,7 +81,7 @@ public final class RestartFiles {
 
     private ObjectNode claimsOf(Report.Signed signed) {
         Report report = signed.report();
-        var json = headed(report.version() == 1 ? FIRST_REPORT : REPORT)
+        var json = headed(REPORT + report.version())
                 .put("bank", report.bank())
                 .put("certified_height", report.certifiedHeight())
                 .put("height", report.height());

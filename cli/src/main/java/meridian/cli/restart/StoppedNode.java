@@ -20,6 +20,7 @@ import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.port.Disk;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.StoppedReplica;
 import meridian.replica.storage.BlockStore;
@@ -52,6 +53,10 @@ final class StoppedNode implements AutoCloseable {
 
     String name() {
         return entry.name();
+    }
+
+    Disk disk() {
+        return platform.disk();
     }
 
     StoppedReplica replica() throws IOException {

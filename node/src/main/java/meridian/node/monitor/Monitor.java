@@ -115,6 +115,7 @@ public final class Monitor {
                 follower,
                 replica.follower().epochs().current(),
                 replica.catchup().status(),
+                replica.abstains(),
                 replica.orderingReport(),
                 replica.membership().current(),
                 replica.membership().report(),

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param certificateAgeMillis since this node last reached a new certified height, by its own monotonic clock
 /// @param certifiedCommittee the newest that a handover names
+/// @param abstains whether it waits for a restart that its bank has signed
 /// @param membership missing while the node loads its state
 /// @param unreachable the transport's reason for each node that it cannot reach
 /// @param silent the nodes that have left a question unanswered
@@ -37,6 +38,7 @@ public record Observation(
         FollowerStatus follower,
         Committee certifiedCommittee,
         CatchupStatus catchup,
+        boolean abstains,
         OrderingReport ordering,
         Membership.@Nullable Current membership,
         SeatReport seats,

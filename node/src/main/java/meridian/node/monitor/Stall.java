@@ -38,6 +38,8 @@ public record Stall(String reason, String detail, List<String> call) {
     }
 
     private static @Nullable Stall ofThisNode(Observation seen) {
+        if (seen.abstains())
+            return own("restart_signed", seen.name() + " stays out, since its bank has signed a restart", seen);
         if (seen.audit().halt() != null) return new Stall("halted", seen.audit().halt(), List.of());
         Divergence divergence = seen.follower().divergence();
         if (divergence != null) return own("diverged", divergence.describe(), seen);

@@ -225,11 +225,26 @@ public final class EpochChain {
         return longer.size() == handovers.size() ? this : chain;
     }
 
-    /// Like [#extend], but handovers that lead to a restart overrule those of a branch that it abandoned.
+    /// The first restart among these handovers that this chain lacks.
+    public @Nullable Restart firstNewRestart(List<Handover> more) {
+        for (Handover handover : more) {
+            if (handover instanceof Handover.Restarted(var restart, var _)
+                    && restartThatOrdered(restart.order().ends().getLast()) == null) return restart;
+        }
+        return null;
+    }
+
+    /// Like [#extend], for one who has a roster of its own. A restart that counts the banks as of an earlier height
+    /// must hold under that roster too. Handovers that lead to a restart overrule those of a branch that it
+    /// abandoned.
     ///
-    /// @param trusted a roster that the caller has from elsewhere. More than a third of its banks must have signed
-    ///     it, or the keys of a retired committee could certify banks of their own, and so undo all since
-    public EpochChain overrule(List<Handover> more, Roster trusted) {
+    /// @param trusted the roster at `height`. Its consortium must have signed a restart that overrules, or the keys
+    ///     of a retired committee could certify banks of their own, and so undo all since
+    public EpochChain overrule(List<Handover> more, Roster trusted, long height) {
+        Restart first = firstNewRestart(more);
+        require(
+                first == null || first.rosterHeight() >= height || first.isBackedBy(trusted, domain),
+                "too few banks have signed the restart with the governance keys in force at height " + height);
         for (Handover handover : more) {
             long epoch = handover.last().epoch();
             Handover known = endOf(epoch);

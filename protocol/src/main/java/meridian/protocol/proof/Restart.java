@@ -71,22 +71,25 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
     void check(EpochChain chain) {
         Roster roster = banks.verified(chain);
         require(roster.committee().epoch() == order.epoch(), "the restart is approved by the banks of another epoch");
-        require(
-                banks.certificate().statement().height()
-                        < order.ends().getFirst().height(),
-                "the restart leaves out a certified height");
+        require(rosterHeight() < order.ends().getFirst().height(), "the restart leaves out a certified height");
         Approval.requireConsortium(order, approvals, roster, chain.domain());
     }
 
-    /// Whether more than a third of another roster's banks have signed, so that an honest one is among them.
+    /// Whether the consortium of another roster has signed too. A change of a governance key, or of a bank's
+    /// standing, ends no epoch, so [#check] alone counts signatures that a later roster does not.
     boolean isBackedBy(Roster roster, SigningDomain domain) {
-        var active = roster.banks().stream().filter(bank -> !bank.suspended()).toList();
-        long signers = active.stream()
+        long signers = roster.banks().stream()
+                .filter(bank -> !bank.suspended())
                 .filter(bank -> approvals.stream()
                         .anyMatch(approval -> approval.bank().equals(bank.name())
                                 && domain.verify(bank.governanceKey(), order, approval.signature())))
                 .count();
-        return 3 * signers > active.size();
+        return signers >= Approval.needed(roster);
+    }
+
+    /// The height as of which it counts the banks and their keys.
+    public long rosterHeight() {
+        return banks.certificate().statement().height();
     }
 
     public static Restart read(Reader in) {

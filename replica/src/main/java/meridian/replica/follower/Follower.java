@@ -20,6 +20,7 @@ import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Node;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -209,13 +210,26 @@ public final class Follower implements Part {
         EpochChain known = epochs();
         FollowerStatus status = status();
         // Until the state is loaded the roster is that of the genesis, whose keys may long be retired.
-        EpochChain chain = status.phase() == FollowerStatus.Phase.LOADING
+        boolean isLoading = status.phase() == FollowerStatus.Phase.LOADING;
+        if (isLoading && needsOwnRoster(known.firstNewRestart(handovers))) return known;
+        EpochChain chain = isLoading
                 ? known.extend(handovers)
-                : known.overrule(handovers, status.roster());
+                : known.overrule(handovers, status.roster(), status.executedHeight());
         if (chain.endOf(known.epoch()) instanceof Handover.Certified(var end)
                 && !chain.wasRestartedSince(known.epoch())) requireNotPassed(end);
         learn(chain);
         return epochs();
+    }
+
+    /// Whether this node's own blocks may have replaced a key that signed the restart.
+    private boolean needsOwnRoster(@Nullable Restart restart) {
+        if (restart == null) return false;
+        Commit end = restart.order().ends().getLast();
+        return !blocks.isOpen()
+                || ownTips()
+                        .anyMatch(own -> own.height() > restart.rosterHeight()
+                                && own.epoch() <= end.epoch()
+                                && !own.equals(end));
     }
 
     private void requireNotPassed(Certificate<Commit> end) {

@@ -78,6 +78,7 @@ public final class Rehearsal {
         var reports = new Reports(
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
         List<Commit> ends = play(reports, members);
+        requireKeysInForce(signed, banks.roster());
         var order = new Restart.Order(ends);
         return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order, List.copyOf(dropped));
     }
@@ -88,6 +89,7 @@ public final class Rehearsal {
                 height() < plan.last().height(),
                 node.name() + " holds a certificate of height " + height() + ", which the plan leaves out");
         play(reports, plan.members().stream().map(Member::name).toList());
+        requireKeysInForce(plan.reports(), plan.banks().roster());
         for (Commit end : plan.order().ends()) {
             require(
                     end.equals(commitAt(end.height())),
@@ -98,7 +100,19 @@ public final class Rehearsal {
                 node.name() + " finds that other blocks may be void than the plan names");
     }
 
-    /// Stores what [#confirm] played, as certified by the banks.
+    /// A plan may name any roster of its epoch, and only the last says who speaks for a bank.
+    private void requireKeysInForce(List<Report.Signed> signed, Roster named) {
+        Roster last = follower.status().roster();
+        if (last.banks().equals(named.banks())) return;
+        try {
+            Reports.verified(signed, last, base.epochs().domain());
+        } catch (MalformedException e) {
+            throw new MalformedException(
+                    "the banks or their keys have changed since the plan's roster, and now " + e.getMessage());
+        }
+    }
+
+    /// Stores what [#confirm] played, as certified by the banks. Their signatures must hold where the ledger ends.
     public void install(List<Handover> handovers) {
         follower.adopt(handovers);
         handovers.stream()

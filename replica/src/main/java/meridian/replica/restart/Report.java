@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What one bank hands in: the furthest that its nodes got, and the nodes that it offers for the new committee.
 ///
-/// @param version 1 is only read, and has no backing
+/// @param version 1 and 2 are only read. They have no memory, and the first has no backing
 /// @param timeMillis tells it from a report for an earlier ceremony
 /// @param certificate the highest that its nodes hold
 /// @param tail the blocks above that one that its member accepted as final. Any above the end of their epoch are void
@@ -37,8 +37,12 @@ public record Report(
         @Nullable Certificate<Commit> certificate,
         List<Block> tail,
         Backing backing,
-        List<Act.Restart.Seat> offers)
+        List<Act.Restart.Seat> offers,
+        Memory memory)
         implements Signable {
+    public static final int VERSION = 3;
+
+    /// One that speaks for no disk.
     public Report(
             String bank,
             long timeMillis,
@@ -46,14 +50,13 @@ public record Report(
             List<Block> tail,
             Backing backing,
             List<Act.Restart.Seat> offers) {
-        this(2, bank, timeMillis, certificate, tail, backing, offers);
+        this(VERSION, bank, timeMillis, certificate, tail, backing, offers, Memory.NONE);
     }
 
     /// Not yet known to be valid.
     public record Signed(Report report, Signature signature) implements Writable {
-        /// The report without offers of nodes that the roster does not give its bank. A bank's folder may hold a node
-        /// that
-        /// was removed or only proposed, and the bank has destroyed its keys by the time that anyone can tell.
+        /// The report without offers of nodes that the roster does not give its bank. A bank's folder may hold a
+        /// node that was removed or only proposed, and the bank has destroyed its keys before anyone can tell.
         public Report verified(Roster roster, SigningDomain domain) {
             new Approval(report.bank, signature).check(report, roster, domain);
             var own = report.offers.stream()
@@ -69,7 +72,8 @@ public record Report(
                     report.certificate,
                     report.tail,
                     report.backing,
-                    own);
+                    own,
+                    report.memory);
         }
 
         public static Signed read(Reader in) {
@@ -77,7 +81,7 @@ public record Report(
         }
 
         static Signed read(Reader in, Function<Reader, List<Block>> blocks) {
-            int version = in.version(2);
+            int version = in.version(VERSION);
             var report = new Report(
                     version,
                     Names.read(in),
@@ -85,7 +89,8 @@ public record Report(
                     in.optional(Certificate::readCommit),
                     blocks.apply(in),
                     version == 1 ? Backing.NONE : Backing.read(in, blocks),
-                    in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read));
+                    in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read),
+                    version < 3 ? Memory.NONE : Memory.read(in));
             return new Signed(report, Signature.read(in));
         }
 
@@ -93,6 +98,11 @@ public record Report(
         public void write(Writer out) {
             out.put(report).put(signature);
         }
+    }
+
+    /// The same, made at this time and with these offers.
+    public Report offering(List<Act.Restart.Seat> seats, long nowMillis) {
+        return new Report(version, bank, nowMillis, certificate, tail, backing, seats, memory);
     }
 
     public long certifiedHeight() {
@@ -137,5 +147,6 @@ public record Report(
         out.version(version).text(bank).u64(timeMillis).optional(certificate).list(tail, block);
         if (version > 1) backing.write(out, block);
         out.list(offers);
+        if (version > 2) out.put(memory);
     }
 }

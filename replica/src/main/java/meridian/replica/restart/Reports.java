@@ -42,13 +42,9 @@ public final class Reports {
 
     /// Refuses unless more than two thirds of the banks have reported, each once and since the ledger stopped.
     public Reports(List<Report.Signed> signed, Roster roster, long stoppedMillis, SigningDomain domain) {
-        this.reports =
-                signed.stream().map(report -> report.verified(roster, domain)).toList();
+        this.reports = verified(signed, roster, domain);
         this.roster = roster;
         this.domain = domain;
-        int needed = Approval.needed(roster);
-        require(reports.stream().map(Report::bank).distinct().count() == reports.size(), "a bank reports twice");
-        require(reports.size() >= needed, "too few reports: " + reports.size() + " of the " + needed + " needed");
         long earliestMillis = earliestMillis(stoppedMillis);
         for (Report report : reports) {
             require(
@@ -57,16 +53,27 @@ public final class Reports {
         }
     }
 
-    /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end
-    /// then has an earlier date than that, and the others are measured against it. This catches files that were
-    /// mixed up. No bank signs a plan without its own present report, so a false date gains a liar nothing.
+    static List<Report> verified(List<Report.Signed> signed, Roster roster, SigningDomain domain) {
+        var reports =
+                signed.stream().map(report -> report.verified(roster, domain)).toList();
+        int needed = Approval.needed(roster);
+        require(reports.stream().map(Report::bank).distinct().count() == reports.size(), "a bank reports twice");
+        require(reports.size() >= needed, "too few reports: " + reports.size() + " of the " + needed + " needed");
+        return reports;
+    }
+
+    /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end then
+    /// has an earlier date than that, and the reports are measured against each other. No bank signs a plan without
+    /// its own present report, so all but f of the number needed are honest and present, whatever the others say.
     private long earliestMillis(long stoppedMillis) {
         long byLedger = stoppedMillis - CLOCK_SLACK_MILLIS;
-        return reports.stream()
-                .filter(report -> report.timeMillis() < byLedger && holdsTheEnd(report, byLedger))
-                .mapToLong(report -> report.timeMillis() - GATHERING.toMillis())
-                .min()
-                .orElse(byLedger);
+        long present = reports.stream()
+                .map(Report::timeMillis)
+                .sorted(Comparator.reverseOrder())
+                .toList()
+                .get(Math.max(0, Approval.needed(roster) - roster.committee().faults() - 1));
+        boolean isAhead = present < byLedger && reports.stream().anyMatch(report -> holdsTheEnd(report, byLedger));
+        return isAhead ? present - GATHERING.toMillis() : byLedger;
     }
 
     private boolean holdsTheEnd(Report report, long leastMillis) {

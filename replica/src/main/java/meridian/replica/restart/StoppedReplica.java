@@ -61,6 +61,11 @@ public record StoppedReplica(
         return certificate == null ? 0 : certificate.statement().height();
     }
 
+    /// Null unless its signing record is whole.
+    public @Nullable PublicKey votingKey() {
+        return DecidedBlocks.keyOf(platform, scheme);
+    }
+
     /// Destroys the voting key, so that the node never again signs in the old epoch, and returns the next one.
     public PublicKey replaceVotingKey() {
         return SigningRecord.replace(platform, scheme);

@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.port.Platform;
+import org.jspecify.annotations.Nullable;
 
 /// What a stopped member had accepted as final. Any of it may be behind a certificate that only a gateway holds: a
 /// COMMIT leaves once the decision is synced, and is itself recorded only with the next sync.
@@ -30,6 +32,14 @@ public final class DecidedBlocks {
         if (handover != null && handover.statement().height() > height)
             return leadingTo(handover.statement().block(), height, journaled);
         return marks.decided() == null ? List.of() : leadingTo(marks.decided().block(), height, journaled);
+    }
+
+    /// The key that made those decisions, or null if the node has no readable signing record.
+    public static @Nullable PublicKey keyOf(Platform platform, SignatureScheme scheme) {
+        SigningRecord record = SigningRecord.open(platform, scheme, SEGMENT_BYTES);
+        if (record == null) return null;
+        record.close();
+        return record.signer().key();
     }
 
     /// The block `last` and its ancestors above `height`, oldest first, as far back as `among` has them.

@@ -83,6 +83,18 @@ class ReportsTest extends FourBanks {
                 reports.after(base, genesis.roster().committee(), 0).kept());
     }
 
+    @Test
+    void oneBanksFalseDateLetsNoReportOfAnEarlierCeremonyPass() {
+        var liar = signed(0, new Report("B0", 0, signedBy(0, base), List.of(), Backing.NONE, List.of()));
+        var all = List.of(
+                liar,
+                report(1, NOW, "core-1", List.of()),
+                report(2, NOW, "core-2", List.of()),
+                report(3, 0, "core-3", List.of()));
+
+        assertRefused("older than the ledger's last block", () -> reports(all));
+    }
+
     private List<Block> tailOf(List<Block> one, List<Block> two, List<Block> three) {
         return reports(List.of(
                         report(0, NOW, "core-0", one), report(1, NOW, "core-1", two), report(2, NOW, "core-2", three)))

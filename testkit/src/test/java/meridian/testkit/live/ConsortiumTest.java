@@ -118,11 +118,13 @@ class ConsortiumTest {
         parties.parallelStream().forEach(bank -> run(bank, "restart report --out", root.resolve(bank)));
         assertEquals(1, exitCode("Alder", "start gateway-Alder"));
         Path plan = root.resolve("restart.json");
-        run("Alder", "restart plan --out=" + plan, published(parties, ".report.json"));
-        assertEquals(1, exitCode("Cedar", "restart sign", plan));
+        // Elm is absent, and might hold a certificate that only a liar and the two lost members signed.
+        assertEquals(1, exitCode("Alder", "restart plan --out=" + plan, published(parties, ".report.json")));
+        run("Alder", "restart plan --void-lost-blocks --out=" + plan, published(parties, ".report.json"));
+        assertEquals(1, exitCode("Cedar", "restart sign --void-lost-blocks", plan));
         for (String bank : parties) {
             assertEquals(1, exitCode("Alder", "restart finish", plan));
-            run(bank, "restart sign", plan);
+            run(bank, "restart sign --void-lost-blocks", plan);
         }
         parties.forEach(bank -> run(bank, "restart finish", plan));
     }

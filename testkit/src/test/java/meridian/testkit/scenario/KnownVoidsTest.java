@@ -22,7 +22,7 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
 
-/// The README's known issue of certificates that a restart ceremony voids. No design has a cure: see the journal.
+/// The known issue of certificates that a restart ceremony voids, once the banks agree. No design has a cure.
 class KnownVoidsTest {
     private final Consortium consortium = start();
     private final SimAccount alice = consortium.accountHolding(100);

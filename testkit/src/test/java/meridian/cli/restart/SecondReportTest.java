@@ -15,19 +15,18 @@ import meridian.client.store.EarlyFiles;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.ResultCertificate;
-import meridian.testkit.KnownBug;
+import meridian.replica.restart.Report;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// The known issue of a bank that names its gateway's folder only when it reports again.
-class KnownSecondReportTest {
+/// A bank names its gateway's folder only when it reports again.
+class SecondReportTest {
     private final Consortium consortium = Simulation.withSeed(1).start();
 
     @Test
-    @KnownBug("the second report leaves out the gateway's certificate")
     void aSecondReportPresentsTheGatewayThatTheFirstForgot(@TempDir Path folder, @TempDir Path gateway)
             throws IOException, InterruptedException {
         consortium.runFor(ofSeconds(1));
@@ -42,6 +41,9 @@ class KnownSecondReportTest {
 
         assertEquals(
                 held, presented(forgetful, List.of(gateway)), "the second report leaves out the gateway's certificate");
+        Report.Signed second = Withdrawal.reportOf(forgetful);
+        assertEquals(second, Withdrawal.report(forgetful, List.of()));
+        assertEquals(second, Withdrawal.report(forgetful, List.of(gateway)));
     }
 
     private static List<Commit> presented(OwnBank bank, List<Path> gateways) throws IOException, InterruptedException {

@@ -1,0 +1,278 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.ProvenKey;
+import meridian.protocol.chain.Block;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.message.FollowMessage;
+import meridian.protocol.message.Message;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
+import meridian.protocol.proof.ProvenRoster;
+import meridian.protocol.proof.Restart;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Abstention;
+import meridian.replica.restart.CallOff;
+import meridian.replica.restart.Doubt;
+import meridian.replica.restart.Plan;
+import meridian.replica.restart.Rehearsal;
+import meridian.replica.restart.Report;
+import meridian.replica.restart.Salvage;
+import meridian.replica.restart.StoppedReplica;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Dice;
+import org.junit.jupiter.api.Test;
+
+/// A signature on a restart binds its bank, and counts only under a key in force. Seven banks have a node each, and
+/// four of those have seats. Five banks must sign.
+class RestartSignaturesTest {
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(4).standbys(3).banks(7).start();
+    private final Dice dice = consortium.newDice();
+    private final EpochChain founding =
+            EpochChain.of(consortium.genesis(), consortium.domain().scheme());
+    private final SimNode honest = consortium.members().get(0);
+    private final SimNode liar = consortium.members().get(1);
+    private final List<SimNode> absent = consortium.members().subList(2, 4);
+    private final List<SimNode> present =
+            consortium.nodes().stream().filter(node -> !absent.contains(node)).toList();
+    private final List<SimNode> standbys = present.stream()
+            .filter(node -> !consortium.members().contains(node))
+            .toList();
+
+    @Test
+    void signersStayOutOfTheOldCommitteesLedgerAndCanStillFinish() {
+        Plan plan = planWhileTwoMembersAreAway(true);
+        signers().forEach(node -> abstain(node, plan));
+        long signedAt = standbys.getFirst().whileStopped(RestartSignaturesTest::newestHeight);
+
+        consortium.hosts().forEach(Host::start);
+        var spoken = new ArrayList<Message>();
+        consortium.network().drop(sent -> {
+            if (signers().stream().anyMatch(sent::isFrom) && !(sent.message() instanceof FollowMessage))
+                spoken.add(sent.message());
+            return false;
+        });
+        consortium.runFor(ofSeconds(40));
+
+        assertTrue(consortium.height() > plan.last().height(), "the liar and the two go on");
+        assertEquals(plan.order().epoch(), consortium.committee().epoch());
+        assertEquals(List.of(), spoken);
+        assertEquals(signedAt, standbys.getFirst().whileStopped(RestartSignaturesTest::newestHeight));
+        finish(standbys.getFirst(), plan, approvalsOf(plan, present));
+    }
+
+    @Test
+    void aSignersNodeServesItsBlocksAndComesInOnceItHearsOfTheRestart() {
+        Plan plan = planWhileTwoMembersAreAway(false);
+        present.forEach(node -> abstain(node, plan));
+        SimNode wiped = absent.getFirst();
+        wiped.wipe();
+        wiped.start();
+        present.forEach(Host::start);
+        long stalled = plan.banks().certificate().statement().height();
+        consortium.await("the blocks of the signers", () -> wiped.height() == stalled);
+
+        consortium.checker().restarted(finish(honest, plan, approvalsOf(plan, present)));
+        honest.start();
+        consortium.await(
+                "the new committee's blocks",
+                () -> present.stream()
+                        .allMatch(node -> node.height() > plan.last().height()));
+    }
+
+    /// Two members and a liar are a quorum, and no report can take their keys away.
+    @Test
+    void aPlanSaysThatTheOldCommitteeMayGoOn() {
+        Doubt doubt = Doubt.about(planWhileTwoMembersAreAway(true)).orElseThrow();
+        assertEquals(absent.stream().map(SimNode::name).toList(), doubt.atLarge());
+    }
+
+    @Test
+    void aRestartIsCalledOffOnlyOnceNoLiarCanFinishIt() {
+        Plan plan = planWhileTwoMembersAreAway(true);
+        var callOff = new CallOff(plan.order().hash());
+        Roster roster = plan.banks().roster();
+        List<Approval> refusals =
+                roster.banks().stream().map(bank -> approval(callOff, bank)).toList();
+        Consumer<List<Approval>> check = some -> callOff.requireFinal(some, roster, consortium.domain());
+
+        // The four others and a liar among these three would be five.
+        assertThrows(MalformedException.class, () -> check.accept(refusals.subList(0, 3)));
+        assertThrows(MalformedException.class, () -> check.accept(Collections.nCopies(4, refusals.getFirst())));
+        assertThrows(MalformedException.class, () -> check.accept(approvalsOf(plan, present)));
+        check.accept(refusals.subList(0, 4));
+    }
+
+    @Test
+    void aNodeThatHasExecutedAChangeOfGovernanceKeyRefusesARestartThatNeedsTheOldKey() {
+        consortium.runFor(ofSeconds(1));
+        ProvenRoster earlier = plan(
+                        liar, reportsOfCopies().stream().map(this::signed).toList())
+                .banks();
+        present.forEach(Host::start);
+        consortium.runFor(ofSeconds(3));
+        consortium.awaitService();
+        Bank robbed = bankOf(standbys.getFirst());
+        Signer next = consortium.keyring().newKey(dice);
+        var change = new Change.AddKey(
+                robbed.name(), Change.KeyKind.GOVERNANCE, ProvenKey.of(next, robbed.name(), consortium.domain()));
+        Plots.enact(consortium, consortium.leader(), change, List.of(robbed));
+        consortium.runFor(ofSeconds(1));
+        assertEquals(next.key(), bankOf(standbys.getFirst()).governanceKey());
+        absent.forEach(Host::kill);
+        consortium.runFor(ofSeconds(1));
+        consortium.hosts().forEach(Host::kill);
+
+        // The order does not depend on who signed the reports, so the liar can work it out too.
+        List<Report> reports = reportsOfCopies();
+        Plan sound = plan(liar, reports.stream().map(this::signed).toList());
+        List<Bank> signers = present.stream()
+                .map(node -> node.equals(standbys.getFirst()) ? robbed : bankOf(node))
+                .toList();
+        var forged = new ArrayList<Report.Signed>();
+        for (int i = 0; i < reports.size(); i++) forged.add(signed(reports.get(i), signers.get(i)));
+        var approvals =
+                signers.stream().map(bank -> approval(sound.order(), bank)).toList();
+        Function<ProvenRoster, Plan> under =
+                banks -> new Plan(sound.handovers(), banks, forged, sound.order(), sound.dropped());
+        assertThrows(MalformedException.class, () -> finish(honest, under.apply(sound.banks()), approvals));
+
+        Plan stale = under.apply(earlier);
+        assertThrows(
+                MalformedException.class,
+                () -> honest.whileStopped(stopped -> confirmed(stopped, stale)),
+                "a replaced key reports");
+        List<Handover> restart = new Restart(sound.order(), earlier, approvals).handovers();
+        assertTrue(founding.extend(sound.handovers()).extend(restart).wasRestartedSince(1));
+
+        // Nor does it follow that restart on a peer's word, while it loads its state or afterwards.
+        honest.start();
+        var follower = honest.replica().follower();
+        follower.adopt(restart);
+        consortium.await("its state", () -> {
+            if (!follower.status().isFollowing()) follower.adopt(restart);
+            return follower.status().isFollowing();
+        });
+        assertThrows(MalformedException.class, () -> follower.adopt(restart));
+        assertFalse(follower.epochs().wasRestartedSince(1));
+    }
+
+    /// @param keepsKey whether the liar reports from a copy of its folder, and so keeps its voting key
+    private Plan planWhileTwoMembersAreAway(boolean keepsKey) {
+        consortium.runFor(ofSeconds(1));
+        absent.forEach(Host::kill);
+        consortium.runFor(ofSeconds(1));
+        consortium.hosts().forEach(Host::kill);
+        var reports = new ArrayList<Report.Signed>();
+        for (SimNode node : present) {
+            node.expectFence();
+            reports.add(signed(
+                    report(node, node.equals(liar) && keepsKey ? _ -> newKey() : StoppedReplica::replaceVotingKey)));
+        }
+        return plan(honest, reports);
+    }
+
+    private List<SimNode> signers() {
+        return present.stream().filter(node -> !node.equals(liar)).toList();
+    }
+
+    private static void abstain(SimNode node, Plan plan) {
+        node.whileStopped(stopped -> {
+            Abstention.begin(stopped.platform().disk(), plan.order().epoch());
+            return plan;
+        });
+    }
+
+    private static long newestHeight(StoppedReplica node) {
+        return requireNonNull(node.newestCertificate()).statement().height();
+    }
+
+    private List<Approval> approvalsOf(Plan plan, List<SimNode> nodes) {
+        return nodes.stream().map(node -> approval(plan.order(), bankOf(node))).toList();
+    }
+
+    /// These leave the nodes' voting keys as they are.
+    private List<Report> reportsOfCopies() {
+        present.forEach(Host::kill);
+        return present.stream().map(node -> report(node, _ -> newKey())).toList();
+    }
+
+    private Report report(SimNode node, Function<StoppedReplica, PublicKey> offer) {
+        return node.whileStopped(stopped -> {
+            var held = new Salvage();
+            held.add(stopped);
+            var seat = new Act.Restart.Seat(node.name(), offer.apply(stopped));
+            return held.report(bankOf(node).name(), nowMillis(), List.of(seat));
+        });
+    }
+
+    private Plan plan(SimNode node, List<Report.Signed> reports) {
+        return node.whileStopped(stopped -> new Rehearsal(stopped, nowMillis()).plan(reports, List.of()));
+    }
+
+    /// What `restart finish` does on a node that is still in the plan's epoch.
+    private List<Block> finish(SimNode node, Plan plan, List<Approval> approvals) {
+        EpochChain chain = founding.extend(plan.handovers())
+                .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
+        return node.whileStopped(stopped -> {
+            Rehearsal rehearsal = confirmed(stopped, plan);
+            rehearsal.install(chain.handoversTo(chain.epoch()));
+            return rehearsal.played();
+        });
+    }
+
+    private Rehearsal confirmed(StoppedReplica node, Plan plan) {
+        var rehearsal = new Rehearsal(node, nowMillis());
+        rehearsal.confirm(plan, plan.check(founding));
+        return rehearsal;
+    }
+
+    private Report.Signed signed(Report report) {
+        return signed(report, consortium.roster().requireBank(report.bank()));
+    }
+
+    private Report.Signed signed(Report report, Bank bank) {
+        return new Report.Signed(report, approval(report, bank).signature());
+    }
+
+    private Approval approval(Signable subject, Bank bank) {
+        return Approval.of(
+                subject, bank.name(), consortium.keyring().signerOf(bank.governanceKey()), consortium.domain());
+    }
+
+    private Bank bankOf(SimNode node) {
+        return consortium
+                .roster()
+                .bank(consortium.roster().requireNode(node.name()).bank());
+    }
+
+    private PublicKey newKey() {
+        return consortium.keyring().newKey(dice).key();
+    }
+
+    private long nowMillis() {
+        return consortium.chain().commitAt(consortium.chain().height()).timeMillis();
+    }
+}
