@@ -36,6 +36,7 @@ import meridian.replica.membership.Membership;
 import meridian.replica.membership.VotingKeys;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
+import meridian.replica.restart.Abstention;
 import meridian.replica.seat.Execution;
 import meridian.replica.seat.Ordering;
 import meridian.replica.seat.OrderingReport;
@@ -51,13 +52,16 @@ public final class Replica implements Part {
     private final Membership membership;
     private final Accountability accountability;
     private final Ordering ordering;
+    private final Abstention abstention;
     private final List<Part> parts = new ArrayList<>();
 
-    public Replica(Platform platform, ReplicaConfig config) {
+    public Replica(Platform host, ReplicaConfig config) {
         Genesis genesis = config.genesis();
         SigningDomain domain = genesis.domain(config.scheme());
         String name = config.name();
-        follower = new Follower(platform, genesis, config.scheme(), name, config.follower(), config.openingBalances());
+        follower = new Follower(host, genesis, config.scheme(), name, config.follower(), config.openingBalances());
+        abstention = new Abstention(host.disk(), follower::epochs);
+        Platform platform = abstention.muting(host);
         catchup = new Catchup(platform, follower, config.identity(), new AboveCatchup());
         ordering = new Ordering(
                 platform, domain, name, config.ordering(), follower.blocks().annals(), new BeneathOrdering());
@@ -82,6 +86,11 @@ public final class Replica implements Part {
 
     @Override
     public void receive(Peer from, Message message) {
+        if (abstention.holds()) {
+            Message admitted = abstention.admitted(message);
+            if (admitted != null) catchup.receive(from, admitted);
+            return;
+        }
         if ((catchup.isAside() && isLiveTraffic(message)) || !accountability.admit(from, message)) return;
         for (Part part : parts) part.receive(from, message);
     }
@@ -116,6 +125,11 @@ public final class Replica implements Part {
     @Override
     public void disconnected(Peer peer) {
         for (Part part : parts) part.disconnected(peer);
+    }
+
+    /// Whether it waits for a restart that its bank has signed.
+    public boolean abstains() {
+        return abstention.holds();
     }
 
     public Follower follower() {

@@ -18,16 +18,19 @@ import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnBank;
 import meridian.client.store.EarlyFile;
 import meridian.protocol.act.Act;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /// A bank's first step in a restart: it stops believing the old committee, for good, and hands in what it holds.
 ///
@@ -74,35 +77,39 @@ final class Withdrawal {
             DurableFiles.move(bank.folder().resolve(REPORT), bank.folder().resolve(SALVAGED));
     }
 
+    /// Run again, it gives the same report unless there is more to hand in, and keeps the keys that it has offered.
+    ///
     /// @param otherGateways the data folders of gateways that the cluster does not list
     static Report.Signed report(OwnBank bank, List<Path> otherGateways) throws IOException, InterruptedException {
-        Path file = bank.folder().resolve(REPORT);
-
         var nodes = new ArrayList<StoppedNode>();
         try {
             for (Entry node : bank.nodes()) nodes.add(new StoppedNode(bank.cluster(), node));
-            if (hasReported(bank) && !isOutrun(reportOf(bank).report(), nodes)) return reportOf(bank);
-            reopen(bank);
-            Report held = salvaged(bank, nodes, otherGateways);
+            if (hasReported(bank) && isOutrun(reportOf(bank).report(), nodes)) reopen(bank);
+            Report earlier = hasReported(bank) ? reportOf(bank).report() : null;
+            Report held = salvaged(bank, nodes, otherGateways, earlier);
             var offers = new ArrayList<Act.Restart.Seat>();
             for (StoppedNode node : nodes) {
-                boolean votes = bank.cluster().node(node.name()).kind() != ProcessKind.WATCHER;
-                if (votes)
-                    offers.add(new Act.Restart.Seat(node.name(), node.replica().replaceVotingKey()));
+                if (bank.cluster().node(node.name()).kind() != ProcessKind.WATCHER)
+                    offers.add(offerOf(node, earlier == null ? List.of() : earlier.offers()));
             }
-            return keep(
-                    bank,
-                    file,
-                    new Report(
-                            bank.name(),
-                            System.currentTimeMillis(),
-                            held.certificate(),
-                            held.tail(),
-                            held.backing(),
-                            offers));
+            if (earlier != null && offers.equals(earlier.offers()) && presentsAll(earlier, held)) return reportOf(bank);
+            return keep(bank, bank.folder().resolve(REPORT), held.offering(offers, System.currentTimeMillis()));
         } finally {
             for (StoppedNode node : nodes) node.close();
         }
+    }
+
+    /// Destroys any voting key but one that was made for this ceremony.
+    private static Act.Restart.Seat offerOf(StoppedNode node, List<Act.Restart.Seat> earlier) throws IOException {
+        PublicKey key = node.replica().votingKey();
+        boolean isOffered = key != null && earlier.contains(new Act.Restart.Seat(node.name(), key));
+        return new Act.Restart.Seat(
+                node.name(), key != null && isOffered ? key : node.replica().replaceVotingKey());
+    }
+
+    private static boolean presentsAll(Report earlier, Report held) {
+        return earlier.backing().results().containsAll(held.backing().results())
+                && (earlier.memory().hasGateways() || !held.memory().hasGateways());
     }
 
     /// Whether the ledger has gone on since the report. Fetching the last blocks from other nodes does not count.
@@ -170,14 +177,25 @@ final class Withdrawal {
     }
 
     /// All above the block log lives in the signing record, which goes with the old key.
-    private static Report salvaged(OwnBank bank, List<StoppedNode> nodes, List<Path> otherGateways) throws IOException {
+    private static Report salvaged(
+            OwnBank bank, List<StoppedNode> nodes, List<Path> otherGateways, @Nullable Report earlier)
+            throws IOException {
         Path file = bank.folder().resolve(SALVAGED);
 
         var salvage = new Salvage();
         for (StoppedNode node : nodes) salvage.add(node.replica());
         if (Files.exists(file)) salvage.include(read(file).report());
-        for (Entry gateway : bank.gateways()) salvage.present(EarlyFile.read(dataOf(gateway, bank)));
+        if (earlier != null) salvage.include(earlier);
+        int unread = 0;
+        for (Entry gateway : bank.gateways()) {
+            List<ResultCertificate> certificates = EarlyFile.read(dataOf(gateway, bank));
+            salvage.present(certificates);
+            if (certificates.isEmpty()) unread++;
+        }
         for (Path data : otherGateways) salvage.present(EarlyFile.read(data));
+        // A listed gateway may have run elsewhere, and a folder that is named then stands for it.
+        if (unread <= otherGateways.size()
+                || (earlier != null && earlier.memory().hasGateways())) salvage.presentedAll();
         return keep(bank, file, salvage.report(bank.name(), 0, List.of())).report();
     }
 

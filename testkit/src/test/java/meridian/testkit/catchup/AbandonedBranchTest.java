@@ -215,9 +215,9 @@ class AbandonedBranchTest {
         branches.holdCeremony();
         EpochChain swapped = epochsOf(other.members().getFirst());
         List<Handover> restart = epochsOf(kept.members().getFirst()).handoversFrom(1);
-        assertTrue(swapped.overrule(restart, other.roster()).wasRestartedSince(1));
+        assertTrue(swapped.overrule(restart, other.roster(), 0).wasRestartedSince(1));
         var strangers = Simulation.withSeed(2).found().roster();
-        assertThrows(MalformedException.class, () -> swapped.overrule(restart, strangers));
+        assertThrows(MalformedException.class, () -> swapped.overrule(restart, strangers, 0));
     }
 
     @Test
