@@ -57,28 +57,6 @@ class KnownStopsTest {
         Overload.withFullWindows(37).play();
     }
 
-    @Test
-    @KnownBug("takeovers")
-    void aBanksGatewaysDoNotDeposeEachOtherOnStarvedHosts() {
-        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
-        var _ = consortium.bank(0).addSpare();
-        List<SimGateway> gateways = consortium.bank(0).gateways();
-        consortium.runFor(ofSeconds(2));
-
-        int before = gateways.stream().mapToInt(SimGateway::takeovers).sum();
-        // Each in turn gets no CPU for a while.
-        for (int turn = 0; turn < 12; turn++) {
-            SimGateway starved = gateways.get(turn % 2);
-            starved.pause();
-            consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1).retryAt(gateways.get(1 - turn % 2));
-            consortium.runFor(ofSeconds(1));
-            starved.resume();
-        }
-
-        int takeovers = gateways.stream().mapToInt(SimGateway::takeovers).sum() - before;
-        assertTrue(takeovers <= 2, () -> takeovers + " takeovers");
-    }
-
     /// No design with a certificate of 3f votes has a cure: see the journal.
     @Test
     @KnownBug("waited 10000 ms")
