@@ -78,6 +78,7 @@ final class Callers {
 
     /// Hands a submission back if it is fully answered, and otherwise keeps it until it is or its time runs out.
     void update(Submission submission) {
+        submission.endIfSpareMustHear();
         if (submission.isAnswered()) {
             if (waiting.remove(submission)) count(submission, -1);
             submission.handBack();

@@ -105,7 +105,11 @@ final class Fitness {
     /// Whether a call may be refused on what is known. One that came as the gateway woke needs a head that was asked
     /// for since, because the time for a look may have passed without one.
     boolean hasLookedFor(long calledNanos) {
-        return calledNanos - lookingUntilNanos() >= 0 || lookedNanos - wokenNanos >= 0 || lookedNanos - calledNanos > 0;
+        return calledNanos - lookingUntilNanos() >= 0 || lookedNanos - wokenNanos >= 0 || hasLookedSince(calledNanos);
+    }
+
+    boolean hasLookedSince(long calledNanos) {
+        return lookedNanos - calledNanos >= 0;
     }
 
     long lookingUntilNanos() {

@@ -138,6 +138,7 @@ final class Guests {
             }
             if (errand.answered().length() > submission.size()) return;
             errand.answered().stream().forEach(submission::skip);
+            submission.cameFromSpare();
             waiting.add(submission);
             var _ = submission.future().thenAccept(answers -> {
                 waiting.remove(submission);

@@ -42,7 +42,8 @@ final class Submission implements Answers {
     /// One with a label and no operation has nothing to answer, but others may follow it.
     private boolean awaitsLook;
 
-    private boolean hasOpenAnswer;
+    private @Nullable String openReason;
+    private boolean isGuest;
     private boolean isForwarded;
     private boolean mayBeSigned;
 
@@ -156,7 +157,18 @@ final class Submission implements Answers {
 
     /// Whether its caller is told to send some of it again.
     boolean hasOpenAnswer() {
-        return hasOpenAnswer;
+        return openReason != null;
+    }
+
+    /// It is the writer's copy of a spare's call.
+    void cameFromSpare() {
+        isGuest = true;
+    }
+
+    /// A spare hears of no position before all are answered, and if it takes over it signs what it has not heard of.
+    /// So a refusal must not wait for the other positions, or a later refusal of the same id could overtake it.
+    void endIfSpareMustHear() {
+        if (isGuest && openReason != null) leaveRestPending(openReason);
     }
 
     boolean isAnswered(int position) {
@@ -192,7 +204,7 @@ final class Submission implements Answers {
         if (isAnswered(position)) return;
         statuses[position] = status;
         reasons[position] = reason;
-        hasOpenAnswer |= status.isOpen();
+        if (status.isOpen()) openReason = reason;
         unanswered--;
     }
 

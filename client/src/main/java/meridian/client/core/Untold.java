@@ -33,6 +33,10 @@ final class Untold {
         hasTwin = true;
     }
 
+    boolean hasTwin() {
+        return hasTwin;
+    }
+
     void forgetIfTwinned() {
         if (hasTwin) forget();
     }

@@ -225,10 +225,16 @@ final class Writes {
 
     /// Only a writer's opening rules out what an earlier life or another gateway did with this very call.
     private Denial denialOf(Submission submission, Denial denial) {
-        if (denial.status() == Status.REFUSED && fitness.hasLookedFor(submission.calledNanos())) return denial;
+        if (denial.status() == Status.REFUSED && hasCurrentNews(submission.calledNanos())) return denial;
         if (!submission.mayBeSigned()) return new Denial(Status.UNKNOWN, denial.reason());
         return new Denial(
                 Status.PENDING, submission.isForwarded() && bar() == null ? Reasons.NOT_THE_WRITER : denial.reason());
+    }
+
+    /// While the ledger runs, another gateway can take over and pay sooner than this one notices that it is cut off.
+    private boolean hasCurrentNews(long calledNanos) {
+        boolean mayHaveRival = callers.untold().hasTwin() && fitness.hasQuorum();
+        return mayHaveRival ? fitness.hasLookedSince(calledNanos) : fitness.hasLookedFor(calledNanos);
     }
 
     private @Nullable Denial denial() {

@@ -1,5 +1,6 @@
 package meridian.testkit.invariant;
 
+import static meridian.testkit.invariant.Promise.UNKNOWN_ONLY_IF_SO;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 import static meridian.testkit.invariant.Promise.EXACTLY_ONCE;
 import static meridian.testkit.invariant.Promise.ONE_FIRST_ANSWER;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.protocol.operation.Operation;
@@ -24,16 +24,19 @@ final class BankRecord {
     static final class Attempt {
         final String gateway;
 
-        /// Whether the id was paid by then, and the gateway took the call as it woke. That is known once it answers.
-        final BooleanSupplier mustLook;
+        /// Whether the id was on the ledger before the call came.
+        final boolean wasPlaced;
 
         final Operation operation;
+        /// Whether its gateway had given the operation's outcome before the call came, and has forgotten nothing since.
+        boolean wasTold;
+
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
-        Attempt(String gateway, BooleanSupplier mustLook, Operation operation) {
+        Attempt(String gateway, boolean wasPlaced, Operation operation) {
             this.gateway = gateway;
-            this.mustLook = mustLook;
+            this.wasPlaced = wasPlaced;
             this.operation = operation;
         }
     }
@@ -42,9 +45,11 @@ final class BankRecord {
     private final Map<UUID, Placement> placed = new HashMap<>();
     private final Set<UUID> givenUp = new HashSet<>();
     private final Set<UUID> toldFirst = new HashSet<>();
+    private final Map<String, Set<Operation>> toldByGateway = new HashMap<>();
 
-    Attempt attempted(String gateway, BooleanSupplier atWaking, Operation operation) {
-        var attempt = new Attempt(gateway, placed.containsKey(operation.id()) ? atWaking : () -> false, operation);
+    Attempt attempted(String gateway, Operation operation) {
+        var attempt = new Attempt(gateway, placed.containsKey(operation.id()), operation);
+        attempt.wasTold = toldBy(gateway).contains(operation);
         attemptsAt(operation.id()).add(attempt);
         return attempt;
     }
@@ -63,6 +68,10 @@ final class BankRecord {
                         .anyMatch(each -> !each.ruledOut && each.operation.equals(operation)),
                 () -> placement + " is on the ledger, though every attempt at it was turned down");
         requireNotGivenUp(operation.id());
+    }
+
+    void forgot(String gateway) {
+        toldBy(gateway).clear();
     }
 
     void gaveUp(UUID id) {
@@ -87,9 +96,16 @@ final class BankRecord {
                         recorded.equals(attempt.operation) || isCancel(recorded) || isCancel(attempt.operation),
                         () -> attempt.operation + " was given the outcome of " + recorded);
                 countIfFirst(attempt.operation.id(), answer);
+                if (!answer.basis().isEarly()) toldBy(attempt.gateway).add(attempt.operation);
             }
             case REFUSED -> refused(attempt);
-            case UNKNOWN, CONFLICT, INVALID -> attempt.ruledOut = true;
+            case UNKNOWN -> {
+                attempt.ruledOut = true;
+                UNKNOWN_ONLY_IF_SO.require(
+                        !attempt.wasTold || !toldBy(attempt.gateway).contains(attempt.operation),
+                        () -> attempt.gateway + " knows no fate for " + attempt.operation + ", whose outcome it gave");
+            }
+            case CONFLICT, INVALID -> attempt.ruledOut = true;
             case PENDING -> {}
         }
     }
@@ -110,9 +126,8 @@ final class BankRecord {
         return placement.operation();
     }
 
-    /// A gateway never refuses an id that it could know to be open or paid. It knows every attempt that reached it
-    /// earlier, and if it has just woken it can look at the ledger. One that waits in another gateway, which may
-    /// yet take over, is beyond its knowledge.
+    /// A refused id was not on the ledger when the call came, and no attempt that reached this gateway earlier can
+    /// apply. Only one that went to another gateway or came later may, since the refusing one has never seen it.
     private void refused(Attempt attempt) {
         List<Attempt> all = attemptsAt(attempt.operation.id());
         all.subList(0, all.indexOf(attempt) + 1).stream()
@@ -123,8 +138,7 @@ final class BankRecord {
                 placement == null || all.stream().anyMatch(other -> !other.ruledOut),
                 () -> attempt.gateway + " refused what is on the ledger as " + placement);
         REFUSED_NEVER_APPLIES.require(
-                !attempt.mustLook.getAsBoolean(),
-                () -> attempt.gateway + " woke and, without a look, refused " + placement);
+                !attempt.wasPlaced, () -> attempt.gateway + " refused what was on the ledger before the call: " + placement);
     }
 
     private void requireNotGivenUp(UUID id) {
@@ -132,6 +146,10 @@ final class BankRecord {
         REFUSED_NEVER_APPLIES.require(
                 placement == null || !givenUp.contains(id),
                 () -> "a caller followed the manual and gave up " + placement);
+    }
+
+    private Set<Operation> toldBy(String gateway) {
+        return toldByGateway.computeIfAbsent(gateway, _ -> new HashSet<>());
     }
 
     private List<Attempt> attemptsAt(UUID id) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Await;
@@ -52,11 +51,8 @@ public final class Banks {
     }
 
     /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
-    ///
-    /// @param atWaking says at the answer whether the gateway took the call just after a long pause
-    public Consumer<Answer> submitted(
-            int bank, String gateway, BooleanSupplier atWaking, Operation operation, Await await) {
-        var attempt = recordOf(bank).attempted(gateway, atWaking, operation);
+    public Consumer<Answer> submitted(int bank, String gateway, Operation operation, Await await) {
+        var attempt = recordOf(bank).attempted(gateway, operation);
         return answer -> {
             if (!isPromised(bank)) return;
             CERTIFIED_IS_TRUE.require(
@@ -89,6 +85,11 @@ public final class Banks {
         ONLY_FINAL_IS_SEEN.require(
                 height <= checker.certifiedHeight() || !checker.isWithinFaultModel(),
                 () -> gateway + " indexes height " + height + ", which has no COMMIT certificate");
+    }
+
+    /// A gateway has started, or its index is damaged, so it need not know the outcomes that it gave before.
+    public void forgot(int bank, String gateway) {
+        recordOf(bank).forgot(gateway);
     }
 
     /// A caller who follows the manual drops this id, and may pay under another.

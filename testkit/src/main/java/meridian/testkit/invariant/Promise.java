@@ -35,6 +35,8 @@ public enum Promise {
     ONE_FIRST_ANSWER,
     /// A refused attempt never applies, and neither does what a caller gave up by the manual.
     REFUSED_NEVER_APPLIES,
+    /// A gateway does not say `unknown` of an operation whose outcome it has given, unless it has lost its memory.
+    UNKNOWN_ONLY_IF_SO,
     /// A read is true at its height, and that is never below one that its bank has been given.
     READS_NEVER_GO_BACK,
     /// A process exits only for a cause that the scenario gave it.

@@ -53,7 +53,6 @@ record MessageDesk(World world, int bank) {
                     .submitted(
                             bank,
                             gateway.name() + " by message",
-                            () -> false,
                             instruction.operation(KEYS.seal(instruction.content())),
                             Await.DEFAULT);
         }

@@ -44,13 +44,11 @@ import org.jspecify.annotations.Nullable;
 public final class SimGateway extends Host {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CALL_DELAY = Duration.ofMillis(20);
-    /// A pause that is longer leaves a gateway with old news, and it needs no longer than this to get new.
-    private static final Duration JUST_WOKEN = Duration.ofMillis(500);
 
     private static final Answer NO_ANSWER = Answer.uncertified(Status.PENDING, Reasons.STOPPED);
 
     private final int bank;
-    private final Roster roster;
+    private Roster roster;
     private final List<CompletableFuture<?>> calls = new ArrayList<>();
     private @Nullable SimIndex index;
     private @Nullable Gateway core;
@@ -60,8 +58,6 @@ public final class SimGateway extends Host {
     private boolean spare;
 
     private int takeovers;
-    private long pausedNanos;
-    private long wokenNanos = -1;
 
     /// @param roster what its roster file holds
     SimGateway(World world, String name, int site, int bank, Roster roster, PublicKey paymentKey, boolean spare) {
@@ -132,19 +128,6 @@ public final class SimGateway extends Host {
         next.listen(core());
     }
 
-    @Override
-    public void pause() {
-        if (!isPaused()) pausedNanos = world.scheduler().nowNanos();
-        super.pause();
-    }
-
-    @Override
-    public void resume() {
-        long now = world.scheduler().nowNanos();
-        if (isPaused() && now - pausedNanos > JUST_WOKEN.toNanos()) wokenNanos = now;
-        super.resume();
-    }
-
     public void hangIndex() {
         note("has its index hang");
         if (index != null) index.hang();
@@ -152,6 +135,7 @@ public final class SimGateway extends Host {
 
     public void damageIndex() {
         note("has its index damaged");
+        world.checker().banks().forgot(bank, name());
         if (index != null) index.damage();
     }
 
@@ -270,7 +254,7 @@ public final class SimGateway extends Host {
                 new CurrentConnections(),
                 index,
                 machine.dice().fork());
-
+        world.checker().banks().forgot(bank, name());
         keyInUse = keyOnDisk;
         core = new Gateway(environment, founding.keyring.signerOf(keyInUse), listenerFor(life));
         core.start();
@@ -294,12 +278,7 @@ public final class SimGateway extends Host {
     }
 
     private Consumer<Answer> arrived(Operation operation, Await await) {
-        long now = world.scheduler().nowNanos();
-        boolean waits = isPaused();
-        boolean hasJustWoken = wokenNanos >= 0 && now - wokenNanos < JUST_WOKEN.toNanos();
-        return world.checker()
-                .banks()
-                .submitted(bank, name(), () -> waits ? wokenNanos >= now : hasJustWoken, operation, await);
+        return world.checker().banks().submitted(bank, name(), operation, await);
     }
 
     private GatewayListener listenerFor(SimProcess life) {
@@ -308,6 +287,11 @@ public final class SimGateway extends Host {
             public void stateChanged(GatewayState state) {
                 note("is " + state);
                 if (state == GatewayState.WRITING) takeovers++;
+            }
+
+            @Override
+            public void rosterChanged(Roster proven) {
+                roster = proven;
             }
 
             @Override

@@ -122,7 +122,7 @@ class FalseEarlyCertificateTest {
         var _ = consortium
                 .checker()
                 .banks()
-                .submitted(alice.bank().index(), "unchecked", () -> false, transfer, Await.FIRST);
+                .submitted(alice.bank().index(), "unchecked", transfer, Await.FIRST);
         var _ = gateway.core().submit(transfer, Await.FIRST, ofSeconds(5)).thenAccept(answer::complete);
         consortium.runFor(ofMillis(150));
         return answer;

@@ -1,5 +1,7 @@
 package meridian.testkit.scenario;
 
+import meridian.client.Reasons;
+import meridian.protocol.operation.Operations;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -87,6 +89,44 @@ class TrueAnswersTest {
         relieve.run();
         await(writer.submit(transfer(), first, ofSeconds(1)));
         assertEquals(Status.REFUSED, await(waiting).status());
+    }
+
+    @Test
+    void aSpareDoesNotRefuseAnIdAndThenSignTheCopyThatWaitedBesideAnOpenOne() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(1));
+        var stall = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+        Operation open = transfer();
+        var _ = writer.submit(open, null, ofSeconds(1));
+        consortium.voters().subList(0, 2).forEach(SimNode::kill);
+        consortium.runFor(ofSeconds(3));
+
+        Operation refused = transfer();
+        byte[] both = Operations.pack(bank.index(), List.of(open, refused));
+        var first = spare.core().submit(both, ofSeconds(20));
+        consortium.runFor(ofMillis(50));
+        assertEquals(
+                Status.REFUSED, await(spare.submit(refused, null, ofSeconds(1))).status());
+
+        writer.kill();
+        stall.end();
+        consortium.nodes().stream().filter(node -> !node.isUp()).forEach(SimNode::start);
+        consortium.within(ofSeconds(30)).await("its answers", first::isDone);
+        assertEquals(Status.REFUSED, first.join().status(1));
+    }
+
+    @Test
+    void aFullWriterThatHasJustBeenCutOffKnowsNoFateForWhatItsSparePaid() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(1));
+        consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
+        overload().run();
+        consortium.network().isolate(List.of(writer));
+        Operation paid = transfer();
+        assertTrue(await(spare.submit(paid, null, ofSeconds(3))).isApplied());
+
+        assertEquals(
+                Answer.uncertified(Status.UNKNOWN, Reasons.OVERLOADED), await(writer.submit(paid, null, ofSeconds(1))));
     }
 
     @Test

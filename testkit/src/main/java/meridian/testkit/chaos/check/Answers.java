@@ -85,7 +85,7 @@ final class Answers {
                 if (span.status() != Status.REFUSED) continue;
                 findings.require(
                         REFUSED_STAYS_OUT,
-                        !Place.isTransfer(place) || Place.height(place) > known,
+                        place == Place.NONE || Place.height(place) > known,
                         () -> describe(write, span) + " although it was " + Place.describe(place));
             }
             hear(write.atMicros(), write.bank(), span.height());
