@@ -13,8 +13,8 @@ type Ending<T> = { position: number } & ({ value: T } | { failure: unknown });
 export class Addresses {
   readonly #urls: string[];
   readonly #failedAt = new Map<number, number>();
+  readonly #servedAt = new Map<number, number>();
   #current = 0;
-  #servedAt = 0;
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0) throw new RangeError("there is no gateway's url");
@@ -41,12 +41,12 @@ export class Addresses {
           );
           underWay.set(position, ending);
         }
-        const ending = await this.#next([...underWay.values()], untried.length > 0);
+        const ending = await this.#next(underWay, untried.length > 0);
         if (ending === undefined) continue;
         underWay.delete(ending.position);
         if ("value" in ending && serves(ending.value)) {
           this.#current = ending.position;
-          this.#servedAt = performance.now();
+          this.#servedAt.set(ending.position, performance.now());
           return ending.value;
         }
         if ("failure" in ending) this.#failedAt.set(ending.position, performance.now());
@@ -64,10 +64,12 @@ export class Addresses {
     return performance.now() - (this.#failedAt.get(position) ?? -DOWN_MS) < DOWN_MS;
   }
 
-  /** Undefined after a silence. Calls that are served meanwhile show that the gateway is only busy. */
-  async #next<T>(endings: Promise<T>[], mindsSilence: boolean): Promise<T | undefined> {
+  /** Undefined after a silence. Calls that a gateway serves meanwhile show that this one is only busy. */
+  async #next<T>(underWay: Map<number, Promise<T>>, mindsSilence: boolean): Promise<T | undefined> {
+    const endings = [...underWay.values()];
+    const servedAt = () => Math.max(...[...underWay.keys()].map((position) => this.#servedAt.get(position) ?? 0));
     if (!mindsSilence) return Promise.race(endings);
-    for (let leftMs = SILENCE_MS; leftMs > 0; leftMs = this.#servedAt + SILENCE_MS - performance.now()) {
+    for (let leftMs = SILENCE_MS; leftMs > 0; leftMs = servedAt() + SILENCE_MS - performance.now()) {
       let timer: ReturnType<typeof setTimeout> | undefined;
       const silence = new Promise<undefined>((resolve) => {
         timer = setTimeout(() => resolve(undefined), leftMs);

@@ -22,3 +22,20 @@ test("an answer that does not serve still beats the other gateway's failure", as
 
   assert.equal(await new Addresses(["a", "b"]).call(attempt, () => false), "refused");
 });
+
+test("what the next gateway serves does not keep a call at a silent one", async () => {
+  const addresses = new Addresses(["a", "b"]);
+  const attempt = (url: string) => (url === "a" ? never : Promise.resolve(url));
+  const pause = () => new Promise((resolve) => setTimeout(resolve, 10));
+  const first = addresses.call(attempt, () => true);
+  await pause();
+  let moved: string | undefined;
+  addresses.call(attempt, () => true).then((url) => (moved = url));
+
+  await first;
+  for (let calls = 0; calls < 300 && moved === undefined; calls++) {
+    await addresses.call(attempt, () => true);
+    await pause();
+  }
+  assert.equal(moved, "b");
+});

@@ -1,5 +1,6 @@
 package meridian.cli.payment;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import static java.util.Objects.requireNonNull;
 
 import java.net.ConnectException;
@@ -32,10 +33,11 @@ final class Addresses {
 
     private final List<Entry> gateways;
     private volatile int current;
-    private volatile long servedNanos = System.nanoTime();
+    private final AtomicLongArray servedNanos;
 
     Addresses(List<Entry> gateways) {
         this.gateways = gateways;
+        servedNanos = new AtomicLongArray(gateways.stream().mapToLong(_ -> System.nanoTime()).toArray());
     }
 
     /// Returns the first value that `serves`, or else the first at all. With none, it throws a failure: if there
@@ -50,14 +52,14 @@ final class Addresses {
         int first = current;
         try {
             while (ended.size() < gateways.size()) {
-                if (attempts.size() < gateways.size())
-                    attempts.add(start(call, (first + attempts.size()) % gateways.size(), coming));
-                Ending<T> next = attempts.size() < gateways.size() ? beforeSilence(coming) : coming.take();
+                int position = (first + attempts.size()) % gateways.size();
+                if (attempts.size() < gateways.size()) attempts.add(start(call, position, coming));
+                Ending<T> next = attempts.size() < gateways.size() ? beforeSilence(position, coming) : coming.take();
                 if (next == null) continue;
                 ended.add(next);
                 if (next.value != null && serves.test(next.value)) {
                     current = next.position;
-                    servedNanos = System.nanoTime();
+                    servedNanos.set(next.position, System.nanoTime());
                     return resultOf(next, ended, attempts.size(), didNothing);
                 }
                 if (isFinal(next) && attempts.size() == 1) break;
@@ -73,12 +75,12 @@ final class Addresses {
         return resultOf(best, ended, attempts.size(), didNothing);
     }
 
-    /// Calls that are served meanwhile show that the gateway is only busy.
-    private <T> @Nullable Ending<T> beforeSilence(BlockingQueue<Ending<T>> coming) throws InterruptedException {
+    /// Calls that this gateway serves meanwhile show that it is only busy.
+    private <T> @Nullable Ending<T> beforeSilence(int position, BlockingQueue<Ending<T>> coming) throws InterruptedException {
         for (long leftNanos = SILENCE.toNanos(); leftNanos > 0; ) {
             Ending<T> next = coming.poll(leftNanos, TimeUnit.NANOSECONDS);
             if (next != null) return next;
-            leftNanos = servedNanos + SILENCE.toNanos() - System.nanoTime();
+            leftNanos = servedNanos.get(position) + SILENCE.toNanos() - System.nanoTime();
         }
         return null;
     }

@@ -1,5 +1,8 @@
 package meridian.cli.payment;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -21,6 +24,25 @@ class AddressesTest {
         };
 
         assertEquals(new Addresses.Result<>("second", true), addresses.call(call, _ -> true, _ -> false));
+    }
+
+    @Test
+    void whatTheNextGatewayServesDoesNotKeepACallAtAFrozenOne() throws Exception {
+        var waits = new CountDownLatch(1);
+        Addresses.Call<String> frozenAtFirst = gateway -> {
+            if (gateway.name().equals("second")) return "served";
+            waits.countDown();
+            return new LinkedBlockingQueue<String>().take();
+        };
+        var stranded = new FutureTask<>(() -> addresses.call(frozenAtFirst, _ -> true, _ -> false));
+        Thread.startVirtualThread(stranded);
+        waits.await();
+
+        for (int calls = 0; calls < 1000 && !stranded.isDone(); calls++) {
+            addresses.call(Entry::name, "second"::equals, _ -> true);
+            Thread.sleep(10);
+        }
+        assertTrue(stranded.isDone());
     }
 
     @Test
