@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,13 +19,14 @@ final class Overdue {
 
     static CompletionStage<Response> watch(CompletionStage<Response> work, TimeLimit limit, Channel channel) {
         var answer = new CompletableFuture<Response>();
+        var wasHung = new AtomicBoolean();
+        // When the whole process was paused, the handler's thread only seems to hang until it has had its turn.
         Runnable look = () -> {
             HttpError instead = limit.giveUp().get();
-            if (instead != null) answer.completeExceptionally(instead);
+            if (wasHung.getAndSet(instead != null) && instead != null) answer.completeExceptionally(instead);
         };
         Future<?> looks = channel.eventLoop()
-                .scheduleWithFixedDelay(
-                        look, limit.timeout().toNanos() + GRACE_NANOS, GRACE_NANOS, TimeUnit.NANOSECONDS);
+                .scheduleWithFixedDelay(look, limit.timeout().toNanos(), GRACE_NANOS, TimeUnit.NANOSECONDS);
         work.whenComplete((response, failure) -> {
             if (failure != null) answer.completeExceptionally(failure);
             else if (!answer.complete(response)) discard(response, channel);

@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -65,6 +66,16 @@ class HeldByRequestsTest {
             head.limitTime(hung);
             return _ -> gate;
         });
+        routes.add("POST", "/woken", head -> {
+            var answer = new CompletableFuture<Response>();
+            var looks = new AtomicInteger();
+            head.limitTime(new Request.TimeLimit(Duration.ZERO, () -> {
+                if (looks.incrementAndGet() == 1) return new HttpError(500, "internal_error", "it seems to hang");
+                answer.complete(OK);
+                return null;
+            }));
+            return _ -> answer;
+        });
         routes.add("POST", "/page", head -> {
             head.limitTime(new Request.TimeLimit(Duration.ofMillis(50), () -> null));
             return Handler.costly(_ -> {
@@ -80,6 +91,11 @@ class HeldByRequestsTest {
     @Test
     void tooManyHeadersAreRefusedBeforeTheHeadEnds() throws Exception {
         assertEquals(400, status(send("POST /pay HTTP/1.1\r\n" + "a:b\r\n".repeat(102))));
+    }
+
+    @Test
+    void aHandlerThatOnlySeemsToHangAsTheProcessWakesGivesItsOwnAnswer() throws Exception {
+        assertEquals(200, status(send(request("/woken", "good", "", 0))));
     }
 
     @Test
