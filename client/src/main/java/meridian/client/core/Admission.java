@@ -141,7 +141,7 @@ final class Admission {
             int slot = open.slot(handle);
             Link link = parcel.result();
             if (!parcel.isCertifiedFor(submission)) awaited = parcel;
-            if (!parcel.holds(slot, packed, cursor) && !agreesWithAnother(parcel.isCancel(slot))) {
+            if (!parcel.holds(slot, packed, cursor) && !agreesWithAnother(cursor, parcel.isCancel(slot))) {
                 if (parcel.isCertifiedFor(submission)) submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
                 else if (denial != null) leavePending(position);
                 else parcel.conflictOnceCertified(slot, submission, position, Reasons.ID_REUSED);
@@ -157,7 +157,7 @@ final class Admission {
         }
         var entry = store.find(cursor.idHigh(), cursor.idLow(), packed, cursor.start(), cursor.end());
         if (entry == null) return false;
-        if (entry.sameFields() || agreesWithAnother(entry.outcome() == Outcome.CANCELLED)) {
+        if (entry.sameFields() || agreesWithAnother(cursor, entry.outcome() == Outcome.CANCELLED)) {
             tell(entry.outcome(), entry.height(), entry.index());
         } else {
             submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
@@ -171,7 +171,7 @@ final class Admission {
 
     /// A plain cancel gets the outcome of whatever holds its id, and any other kind gets that of a cancel. But a cancel
     /// with a reference rejects one thing in particular, so its caller must learn that the id is another's.
-    private boolean agreesWithAnother(boolean isCancelled) {
+    static boolean agreesWithAnother(OperationCursor cursor, boolean isCancelled) {
         return cursor.kind() == Kind.CANCEL ? cursor.referenceBytes() == 0 : isCancelled;
     }
 }

@@ -265,6 +265,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         spare.review();
         GatewayState state = tenure.state();
         if (state == status.state()) return;
+        if (state == GatewayState.SUPERSEDED) spare.deposed();
         status = measure();
         LOG.log(Level.INFO, "the gateway of " + environment.bankName() + " is " + state.label());
         listener.stateChanged(state);
@@ -375,6 +376,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         early.present();
         spare.poll();
         rosters.poll();
+        if (fitness.lacksQuorum()) rosters.scout();
         if (tenure.chain().isDoubted() && tenure.isLive()) {
             var _ = floor.confirm(loop.nanoTime() + POLL.toNanos()).thenAccept(tenure.chain()::nothingCertifiedAbove);
         }

@@ -49,6 +49,9 @@ final class Failover {
     /// It does not pay to take over sooner than a takeover takes, which on a crawling ledger is seconds.
     private final Allowance cost = new Allowance(Duration.ofSeconds(4));
 
+    /// Gateways that take the bank from each other are both alive and both late, so a takeover gains nothing.
+    private final Allowance duel = new Allowance(Duration.ofSeconds(3));
+
     private long patienceNanos = patience.failed();
     private boolean isCalm = true;
     private boolean isOpening;
@@ -114,6 +117,7 @@ final class Failover {
         if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         if (knowsOfNoWriter && isCalm) return true;
         long allowedNanos = Math.max(patienceNanos, Math.max(lateness.nanos(nowNanos), cost.nanos(nowNanos)));
+        allowedNanos = Math.max(allowedNanos, duel.nanos(nowNanos));
         return nowNanos - unanswered.sentNanos >= Math.max(allowedNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
     }
 
@@ -121,6 +125,11 @@ final class Failover {
     void calledAsWriter(long nowNanos) {
         if (lastStraw != null) wasLate(nowNanos - lastStraw.sentNanos, nowNanos);
         lastStraw = null;
+    }
+
+    /// Another gateway has taken the bank from this one.
+    void deposed(long nowNanos) {
+        if (!isCalm && nowNanos - takeoverNanos <= CALM_NANOS) duel.saw(nowNanos - takeoverNanos, nowNanos);
     }
 
     /// This gateway's opening has been applied, or another's in its place.
@@ -145,6 +154,7 @@ final class Failover {
     }
 
     private void wasLate(long silenceNanos, long nowNanos) {
+        if (silenceNanos < duel.nanos(nowNanos)) duel.saw(silenceNanos, nowNanos);
         if (silenceNanos <= LATEST_NANOS) lateness.saw(silenceNanos, nowNanos);
     }
 }

@@ -1,5 +1,10 @@
 package meridian.client.core;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import meridian.client.Answer;
+import meridian.client.Status;
+import meridian.client.Reasons;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,17 +13,22 @@ import java.util.UUID;
 import meridian.protocol.operation.OperationCursor;
 import org.jspecify.annotations.Nullable;
 
-/// The outcomes that a spare has passed on from its writer and that its index may still lack, so that it can give them
-/// again if it is cut off. They are kept as they came, and looked at only then.
+/// The outcomes that a spare has passed on from its writer and that its index may still lack, so that it can use them
+/// if it is cut off. They are kept as they came, and looked at only then.
 final class Forwarded {
     /// The newest are kept.
     private static final int MAX_OPERATIONS = 200_000;
 
     private record Entry(Submission answered, long height) {}
 
-    private record Told(Submission answered, int position, int start, int end) {}
+    private record Told(Submission answered, int position, int start, int end) {
+        boolean isOf(byte[] packed, OperationCursor cursor) {
+            return Arrays.equals(answered.operations(), start, end, packed, cursor.start(), cursor.end());
+        }
+    }
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private final SequencedMap<UUID, Answer> lookedUp = new LinkedHashMap<>();
     private int operations;
     private @Nullable Map<UUID, Told> byId;
 
@@ -31,37 +41,36 @@ final class Forwarded {
         byId = null;
     }
 
+    void add(UUID id, Answer found) {
+        lookedUp.put(id, found);
+        if (lookedUp.size() > MAX_OPERATIONS) lookedUp.pollFirstEntry();
+    }
+
     void forgetBelow(long height) {
+        while (!lookedUp.isEmpty() && lookedUp.firstEntry().getValue().height() < height) lookedUp.pollFirstEntry();
         while (!entries.isEmpty() && entries.element().height < height) {
             operations -= entries.remove().answered.size();
             byId = null;
         }
     }
 
-    /// Gives their outcomes to those of its operations that were forwarded with the same fields.
+    /// Answers those of its operations whose ids are known here, by the rules of [Admission]. One is `pending` if the
+    /// fields of its id are not known, or the certificate is not of the kind that its caller waits for.
     void recall(Submission submission) {
         Map<UUID, Told> all = byId();
         var cursor = new OperationCursor(0, submission.operations());
         for (int position = 0; cursor.next(); position++) {
             Told told = all.get(cursor.id());
-            if (told == null) continue;
-            var answer = told.answered.get(told.position);
-            boolean isSame = Arrays.equals(
-                    told.answered.operations(),
-                    told.start,
-                    told.end,
-                    submission.operations(),
-                    cursor.start(),
-                    cursor.end());
-            if (isSame && submission.takes(answer.basis()))
+            Answer answer = told == null ? lookedUp.get(cursor.id()) : told.answered.get(told.position);
+            if (answer == null) continue;
+            boolean agrees = (told != null && told.isOf(submission.operations(), cursor))
+                    || Admission.agreesWithAnother(cursor, answer.status() == Status.CANCELLED);
+            if (agrees && submission.takes(answer.basis())) {
                 submission.certify(
-                        position,
-                        answer.status(),
-                        answer.reason(),
-                        answer.height(),
-                        answer.index(),
-                        true,
-                        answer.basis());
+                        position, answer.status(), answer.reason(), answer.height(), answer.index(), true, answer.basis());
+            } else {
+                submission.answer(position, Status.PENDING, Reasons.NOT_THE_WRITER);
+            }
         }
     }
 

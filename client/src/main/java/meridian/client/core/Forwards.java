@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Forwards {
     private static final int MAX_LOOKUPS = 65_536;
 
-    private record Wanted(long deadlineNanos, CompletableFuture<@Nullable Lookup> future) {}
+    private record Wanted(UUID id, long deadlineNanos, CompletableFuture<@Nullable Lookup> future) {}
 
     /// @param isRepeat an earlier life or writer has had it, which this writer may know nothing of
     private record Sent(Submission submission, boolean isRepeat) {}
@@ -69,7 +69,7 @@ final class Forwards {
 
     /// Completes with null if it must be tried again.
     CompletableFuture<@Nullable Lookup> lookUp(UUID id, long minHeight, long deadlineNanos) {
-        var wanted = new Wanted(deadlineNanos, new CompletableFuture<>());
+        var wanted = new Wanted(id, deadlineNanos, new CompletableFuture<>());
         if (lookups.size() >= MAX_LOOKUPS || (line != null && !line.hasRoom())) {
             wanted.future.complete(null);
             return wanted.future;
@@ -90,7 +90,7 @@ final class Forwards {
                 case Errand.Found(long number, var lookup) -> {
                     if (lookup != null) floor.returned(lookup.asOf());
                     Wanted wanted = lookups.remove(number);
-                    if (wanted != null) wanted.future.complete(lookup);
+                    if (wanted != null) found(wanted, lookup);
                 }
                 case Errand.Submit _, Errand.Find _ -> {}
             }
@@ -132,6 +132,12 @@ final class Forwards {
             line.send(Errand.encode(
                     new Errand.Submit(number, leftNanos, next.turn(), next.await(), next.answered(), operations)));
         }
+    }
+
+    private void found(Wanted wanted, @Nullable Lookup lookup) {
+        Answer answer = lookup == null ? null : lookup.answer();
+        if (answer != null && answer.status().isCertified()) forwarded.add(wanted.id, answer);
+        wanted.future.complete(lookup);
     }
 
     private void answer(Errand.Submitted submitted) {

@@ -82,12 +82,17 @@ final class Reads {
 
     /// The bank's state, which is also compared with the gateway's own chain.
     CompletableFuture<Head> head(long minHeight, long deadlineNanos) {
-        return head(minHeight, queries.routeFor(minHeight, 1), deadlineNanos);
+        return head(new Question.Head(floor(minHeight), false), queries.routeFor(minHeight, 1), deadlineNanos);
     }
 
-    CompletableFuture<Head> head(long minHeight, Nodes.Route route, long deadlineNanos) {
-        long floor = floor(minHeight);
-        return queries.ask(new Question.Head(floor), route, deadlineNanos, (finding, anchor) -> {
+    /// The same, from a node that believes itself up to date.
+    CompletableFuture<Head> newHead(long minHeight, Nodes.Route route, long deadlineNanos) {
+        return head(new Question.Head(floor(minHeight)), route, deadlineNanos);
+    }
+
+    private CompletableFuture<Head> head(Question.Head question, Nodes.Route route, long deadlineNanos) {
+        long floor = question.minHeight();
+        return queries.ask(question, route, deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Head(var proof)) || proof.bank() != bank) return null;
             if (anchor.commit().height() < floor || !proof.isIn(anchor.commit())) return null;
             tenure.chain().saw(proof.state(), anchor);

@@ -41,6 +41,7 @@ final class Rosters {
     private long provenHeight;
     private boolean polling;
     private boolean looking;
+    private boolean scouting;
     private final Roster founding;
     private Roster contacts;
     private volatile Roster current;
@@ -140,6 +141,15 @@ final class Rosters {
         });
     }
 
+    /// Asks the standbys and members in turn for any later height. The committee that this gateway knows may have
+    /// ended long ago, and its last members may be gone or lying.
+    void scout() {
+        if (scouting || tenure.state() == GatewayState.STOPPED) return;
+        scouting = true;
+        var _ = reads.newHead(certificates.height() + 1, Nodes.Route.ARCHIVES, loop.nanoTime() + TIMEOUT_NANOS)
+                .whenComplete((_, _) -> scouting = false);
+    }
+
     /// Callers are told that their bank cannot pay only on a roster that is no older than their calls.
     void answerBarredCallers() {
         List<Submission> barred = looking ? List.of() : tenure.writes().barred();
@@ -160,7 +170,7 @@ final class Rosters {
 
     private CompletableFuture<Reads.Head> look(long minHeight, long deadlineNanos) {
         long askedNanos = fitness.running();
-        return reads.head(minHeight, route(), deadlineNanos).thenApply(head -> {
+        return reads.newHead(minHeight, route(), deadlineNanos).thenApply(head -> {
             fitness.looked(askedNanos);
             return head;
         });

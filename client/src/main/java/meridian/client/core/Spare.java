@@ -158,6 +158,10 @@ final class Spare {
         forwards.forgetOutcomes();
     }
 
+    void deposed() {
+        failover.deposed(loop.nanoTime());
+    }
+
     void calledAsWriter() {
         failover.calledAsWriter(loop.nanoTime());
     }

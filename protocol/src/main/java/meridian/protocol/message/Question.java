@@ -13,7 +13,7 @@ import meridian.protocol.wire.Writer;
 /// `minHeight` waits for it.
 public sealed interface Question extends Writable {
     Variants<Question> VARIANTS = new Variants<Question>("question")
-            .with(1, Head.class, in -> new Head(in.u64()))
+            .with(1, Head.class, in -> new Head(in.u64(), in.bool()))
             .with(2, Balance.class, Balance::read)
             .with(3, Chain.class, in -> new Chain(in.u64(), in.u64()))
             .with(4, BatchAt.class, in -> new BatchAt(in.u64(), in.u32()))
@@ -23,10 +23,17 @@ public sealed interface Question extends Writable {
             .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()));
 
     /// The bank's state, its chain head included.
-    record Head(long minHeight) implements Question {
+    ///
+    /// @param wantsNews the gateway asks to learn whether anything has happened. Otherwise any state at that height or
+    ///     above will do
+    record Head(long minHeight, boolean wantsNews) implements Question {
+        public Head(long minHeight) {
+            this(minHeight, true);
+        }
+
         @Override
         public void write(Writer out) {
-            out.u64(minHeight);
+            out.u64(minHeight).bool(wantsNews);
         }
     }
 

@@ -26,7 +26,8 @@ import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
 
 /// Answers gateways' questions, in every role. Each answer carries its proof and a certificate, and a node that may be
-/// behind says that it is unavailable, so that the gateway asks another.
+/// behind says that it is unavailable, so that the gateway asks another. One that was up to date and has lost the
+/// members still answers a read whose least height it has.
 public final class Reads implements Part {
     private static final int MAX_OPEN_QUERIES_PER_BANK = 4096;
 
@@ -38,6 +39,7 @@ public final class Reads implements Part {
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final Duration HEIGHT_WAIT = Duration.ofMillis(100);
+    private static final Duration CURRENCY_PAUSE = Duration.ofMillis(500);
 
     private final Platform platform;
     private final Follower follower;
@@ -46,6 +48,7 @@ public final class Reads implements Part {
     private final Mailbox<Integer> toExecution;
     private final Map<Integer, TokenBucket> handoversByBank = new ConcurrentHashMap<>();
     private final AtomicIntegerArray openQueries = new AtomicIntegerArray(Roster.MAX_BANKS);
+    private volatile boolean wasCurrent;
 
     /// Serves from the pipeline's state and block log.
     ///
@@ -60,7 +63,9 @@ public final class Reads implements Part {
     }
 
     @Override
-    public void start() {}
+    public void start() {
+        follower.loop().every(CURRENCY_PAUSE, () -> wasCurrent = wasCurrent || isCurrent.getAsBoolean());
+    }
 
     @Override
     public void receive(Peer from, Message message) {
@@ -83,7 +88,8 @@ public final class Reads implements Part {
 
     private void admit(Peer.Gateway gateway, Query query) {
         FollowerStatus status = follower.status();
-        boolean serves = status.isFollowing() && status.roster().hasBank(gateway.bank()) && isCurrent.getAsBoolean();
+        boolean serves = status.isFollowing() && status.roster().hasBank(gateway.bank())
+                && (isCurrent.getAsBoolean() || (wasCurrent && sufficientHeight(query.question()) <= status.certifiedHeight()));
         boolean isEpochsBehind = follower.epochs().epoch() - query.epoch() > HANDOVERS_BESIDE_A_FINDING;
         if (isEpochsBehind) sendHandovers(gateway, query.epoch());
         if (!serves || isEpochsBehind) {
@@ -93,6 +99,19 @@ public final class Reads implements Part {
         var asker = new GatewayAsker(gateway, query);
         if (openQueries.addAndGet(gateway.bank(), weightOf(query)) > MAX_OPEN_QUERIES_PER_BANK) asker.unavailable();
         else dispatch(asker, query.question());
+    }
+
+    /// The height from which on any state answers a question, however old that state is.
+    private static long sufficientHeight(Question question) {
+        long least = switch (question) {
+            case Question.Head head -> head.wantsNews() ? 0 : head.minHeight();
+            case Question.Balance balance -> balance.minHeight();
+            case Question.Feed feed -> feed.minHeight();
+            case Question.BatchAt at -> at.height();
+            case Question.HeaderAt at -> at.height();
+            case Question.Members _, Question.Chain _, Question.ResultAt _ -> 0;
+        };
+        return least == 0 ? Long.MAX_VALUE : least;
     }
 
     /// Each account's proof is held until its block is certified.
@@ -105,7 +124,7 @@ public final class Reads implements Part {
     private void dispatch(Asker asker, Question question) {
         int bank = asker.bank();
         switch (question) {
-            case Question.Head(long minHeight) -> read(asker, minHeight, at -> new Finding.Head(at.proveBank(bank)));
+            case Question.Head head -> read(asker, head.minHeight(), at -> new Finding.Head(at.proveBank(bank)));
             case Question.Balance(var accounts, long minHeight) -> {
                 if (accounts.stream().anyMatch(account -> account.bank() != bank)) asker.unavailable();
                 else

@@ -1,5 +1,7 @@
 package meridian.testkit.scenario;
 
+import org.junit.jupiter.api.Test;
+import meridian.testkit.simulation.SimBank;
 import static java.time.Duration.ofSeconds;
 
 import java.util.List;
@@ -20,6 +22,30 @@ class FoundersGoneTest {
     @ParameterizedTest(name = "it has a seat: {0}")
     @ValueSource(booleans = {true, false})
     void aWipedNodeCatchesUpFromNodesThatJoinedLater(boolean isSeated) {
+        retireTheFounders();
+        SimNode wiped = consortium.nodes().stream()
+                .filter(node -> node.isUp() && consortium.members().contains(node) == isSeated)
+                .findFirst()
+                .orElseThrow();
+
+        wiped.wipe();
+        wiped.start();
+
+        consortium.within(ofSeconds(5)).awaitCaughtUp(wiped);
+    }
+
+    @Test
+    void aRestartedGatewayFindsTheCommitteeAndPays() {
+        retireTheFounders();
+        SimBank bank = consortium.bank(0);
+
+        bank.gateway().restart();
+
+        consortium.within(ofSeconds(5)).await("it writes", bank.gateway()::isServing);
+        consortium.awaitCertificate(bank.account(0).pay(bank.account(1), 1));
+    }
+
+    private void retireTheFounders() {
         List<SimNode> founders = consortium.members();
         for (int i = 0; i < 5; i++) admitABankWithAStandby();
         for (SimNode founder : founders) {
@@ -31,15 +57,6 @@ class FoundersGoneTest {
             consortium.runFor(ofSeconds(1));
         }
         founders.forEach(SimNode::kill);
-        SimNode wiped = consortium.nodes().stream()
-                .filter(node -> node.isUp() && consortium.members().contains(node) == isSeated)
-                .findFirst()
-                .orElseThrow();
-
-        wiped.wipe();
-        wiped.start();
-
-        consortium.within(ofSeconds(5)).awaitCaughtUp(wiped);
     }
 
     private void admitABankWithAStandby() {

@@ -60,6 +60,18 @@ class OwnFloorTest {
     }
 
     @Test
+    void aStandbyThatHearsNoMemberStillServesReadsAtTheCallersFloor() {
+        long height = send(writer, transfer()).height();
+        consortium.runFor(ofSeconds(1));
+        consortium.members().forEach(Host::kill);
+        consortium.runFor(ofSeconds(10));
+
+        requireProven(writer.balance(alice.id(), height, true));
+        requireProven(writer.core().withOwnFloor().facts(height, ofSeconds(2)));
+        requireProven(writer.core().withOwnFloor().feed(1, 0, height, ofSeconds(2)));
+    }
+
+    @Test
     void anEarlyAnswerWithoutItsCommitsHoldsUpNoReadAtALowerFloor() {
         answerEarlyAndLoseTheCommits();
 

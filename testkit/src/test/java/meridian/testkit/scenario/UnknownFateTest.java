@@ -1,5 +1,7 @@
 package meridian.testkit.scenario;
 
+import meridian.client.Await;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -82,12 +84,7 @@ class UnknownFateTest {
 
     @Test
     void aSpareThatIsCutOffRepeatsAnOutcomeThatItForwarded() {
-        consortium.runFor(ofSeconds(1));
-        consortium
-                .network()
-                .drop(sent -> sent.isTo(spare)
-                        && sent.message() instanceof ClientMessage.Reply reply
-                        && reply.finding() instanceof Finding.Chain);
+        keepTheSparesIndexBehind();
         Operation paid = transfer();
         long height = send(spare, paid).height();
         consortium.network().isolate(List.of(spare));
@@ -167,6 +164,32 @@ class UnknownFateTest {
         assertTrue(send(spare, late).isApplied());
 
         assertTrue(send(writer, late).replayed());
+    }
+
+    @Test
+    void aSpareThatIsCutOffKnowsTheIdsThatItAnsweredInAnyOtherCallToo() {
+        keepTheSparesIndexBehind();
+        Operation forwarded = transfer();
+        assertTrue(send(spare, forwarded).basis().isEarly());
+        Operation lookedUp = transfer();
+        assertTrue(send(writer, lookedUp).isApplied());
+        assertNotNull(await(spare.lookup(lookedUp.id(), 0)).answer());
+        consortium.network().isolate(List.of(spare));
+        consortium.runFor(ofSeconds(3));
+
+        assertTrue(atOnce(spare, new Operation.Cancel(forwarded.id())).isApplied());
+        assertTrue(atOnce(spare, new Operation.Cancel(lookedUp.id())).isApplied());
+        assertEquals(Status.PENDING, atOnce(spare, lookedUp).status());
+        assertEquals(Status.PENDING, await(spare.submit(forwarded, null, Await.COMMIT, ofSeconds(1))).status());
+    }
+
+    private void keepTheSparesIndexBehind() {
+        consortium.runFor(ofSeconds(1));
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(spare)
+                        && sent.message() instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Chain);
     }
 
     private void loseQuorum() {
