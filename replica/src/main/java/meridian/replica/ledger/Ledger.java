@@ -1,5 +1,6 @@
 package meridian.replica.ledger;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,10 +32,11 @@ import org.jspecify.annotations.Nullable;
 /// The state after some final height, and the only way to change it. Confined to one loop.
 ///
 /// It can also [#speculate] on blocks above that height. That shows in no answer: every height, proof and snapshot
-/// is of the final state.
+/// is of the final state, except within [#lookBack].
 public final class Ledger {
     public static final int MAX_BLOCKS_AHEAD = 32;
     public static final int MAX_BYTES_AHEAD = 8 << 20;
+    private static final int MAX_BLOCKS_BEHIND = 32;
 
     /// The ledger after one block.
     ///
@@ -56,6 +58,9 @@ public final class Ledger {
     private final FeedDigests feedDigests = new FeedDigests();
     /// The blocks that are executed and not final. Each tree has a savepoint from before each of them.
     private final List<Step> ahead = new ArrayList<>();
+
+    /// The final states below the last that can still be proven, the oldest first. Each has a savepoint too.
+    private final List<Position> behind = new ArrayList<>();
 
     private Position settled;
 
@@ -87,14 +92,47 @@ public final class Ledger {
     /// since later blocks of an ended epoch are void, and its batches' signatures must have been checked by this
     /// node or by a quorum.
     public ExecutedBlock execute(Block block) {
-        return settle(block, null);
+        return settle(block, null, false);
+    }
+
+    /// Like [#execute], but where it could [#speculate], the state before the block is kept for [#lookBack].
+    public ExecutedBlock executeAndKeep(Block block) {
+        undoRivalsOf(List.of(block));
+        if (ahead.isEmpty()) {
+            var _ = speculate(block);
+        }
+        return settle(block, null, true);
+    }
+
+    /// Whether the state of this earlier height is kept.
+    public boolean keeps(long height) {
+        return height < height() && height >= height() - behind.size();
+    }
+
+    /// Runs a read on a state that it [#keeps], and returns its result.
+    public boolean lookBack(long height, BooleanSupplier read) {
+        int index = behind.size() - (int) (height() - height);
+        Position present = settled;
+        show(behind.get(index), index);
+        try {
+            return read.getAsBoolean();
+        } finally {
+            show(present, behind.size());
+        }
+    }
+
+    /// Lets go of the kept states below this height.
+    public void forgetBelow(long height) {
+        while (!behind.isEmpty() && behind.getFirst().commit().height() < height)
+            behind.removeFirst().values().trees().forEach(RecordTree::release);
+        show(settled, behind.size());
     }
 
     /// Like [#execute], but several times faster: it takes the state root from the block's known commit instead of
     /// hashing the state. All else is computed, so the caller compares the two commits, and calls [#checkStateRoot]
     /// after the last block.
     public ExecutedBlock replay(Block block, Commit known) {
-        return settle(block, known.stateRoot());
+        return settle(block, known.stateRoot(), false);
     }
 
     /// Executes a block that may never become final, so that it can be undone.
@@ -242,16 +280,29 @@ public final class Ledger {
         return ahead.size() < MAX_BLOCKS_AHEAD && bytes + block.sizeBytes() <= MAX_BYTES_AHEAD;
     }
 
-    private ExecutedBlock settle(Block block, @Nullable Hash knownStateRoot) {
+    private ExecutedBlock settle(Block block, @Nullable Hash knownStateRoot, boolean keeps) {
         if (!isNextAfter(settled, block)) {
             throw new IllegalArgumentException(block + " does not follow height " + height() + " in epoch "
                     + roster().committee().epoch());
         }
         undoRivalsOf(List.of(block));
-        if (!ahead.isEmpty()) settled.values().trees().forEach(RecordTree::release);
-        Step step = ahead.isEmpty() ? advance(block, knownStateRoot) : ahead.removeFirst();
+        boolean hasSavepoint = !ahead.isEmpty();
+        if (hasSavepoint) behind.add(settled);
+        forgetBelow(keeps && hasSavepoint ? block.height() - MAX_BLOCKS_BEHIND : block.height());
+        Step step = hasSavepoint ? ahead.removeFirst() : advance(block, knownStateRoot);
         settled = step.after();
         return step.executed();
+    }
+
+    /// A block can replace a tree, so not every kept state has left a savepoint in each.
+    private void show(Position position, int keptBefore) {
+        settled = position;
+        for (RecordTree tree : position.values().trees()) {
+            tree.settleAt((int) behind.stream()
+                    .limit(keptBefore)
+                    .filter(kept -> kept.values().trees().contains(tree))
+                    .count());
+        }
     }
 
     private Step advance(Block block, @Nullable Hash knownStateRoot) {
