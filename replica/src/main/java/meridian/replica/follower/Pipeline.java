@@ -145,7 +145,7 @@ final class Pipeline {
                 || !isNext(state, block)
                 || mayBeAbandoned(block.header().epoch())) return;
         speculation.undoRivalsOf(state, List.of(block));
-        executed(state, state.execute(block), false);
+        executed(state, peak.isOn() ? state.execute(block) : state.executeAndKeep(block), false);
         Certificate<Commit> certificate = early.remove(block.height());
         if (certificate != null) certified(certificate);
         if (ledger != null) reads.settled(state);
@@ -317,6 +317,7 @@ final class Pipeline {
             if (block.certificate() != null) follower.adoptIfEnding(block.certificate());
         }
         certified = last.commit();
+        state.forgetBelow(certified.height());
         publish(state);
         append(blocks);
         for (StoredBlock block : blocks) {

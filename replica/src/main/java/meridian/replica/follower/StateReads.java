@@ -10,11 +10,13 @@ import meridian.replica.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
 
 /// Serves reads from the one state that a node has. A member's state runs a few blocks ahead of the certificates, so
-/// a read takes its proof at once and then waits for that height's certificate. On the execution loop; callers bound
-/// the number of reads.
+/// a read takes its proof at once and then waits for that height's certificate. If certificates have stopped, it
+/// looks back to the last. On the execution loop; callers bound the number of reads.
 final class StateReads {
     private static final Duration SWEEP_PAUSE = Duration.ofMillis(25);
     private static final long CERTIFICATE_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+    private static final long STOPPED_NANOS = Duration.ofMillis(250).toNanos();
 
     private record Waiting(StateRead read, long deadlineNanos) {}
 
@@ -27,6 +29,9 @@ final class StateReads {
     private @Nullable Ledger ledger;
 
     private @Nullable Anchor anchor;
+    /// Since when the next certificate has been due.
+    private long awaitedNanos;
+
     private boolean isRootWanted;
     private boolean sweepScheduled;
 
@@ -43,6 +48,7 @@ final class StateReads {
     /// The state has advanced and is hashed.
     void settled(Ledger state) {
         ledger = state;
+        if (anchor != null && state.height() == anchor.commit().height() + 1) awaitedNanos = follower.loop().nanoTime();
         if (state.isRooted()) isRootWanted = false;
         waiting.removeIf(entry -> tryTake(entry.read(), false));
     }
@@ -60,6 +66,7 @@ final class StateReads {
     /// Everything up to the anchor's height is certified, and on its way to the block log.
     void certified(Anchor newest) {
         anchor = newest;
+        awaitedNanos = follower.loop().nanoTime();
         long height = newest.commit().height();
         while (!taken.isEmpty() && taken.getFirst().height() <= height) {
             Taken next = taken.removeFirst();
@@ -79,15 +86,25 @@ final class StateReads {
     }
 
     private boolean tryTake(StateRead read, boolean lastChance) {
-        if (ledger == null || ledger.height() < read.minHeight()) return false;
-        if (read.needsBalances() && !ledger.isRooted()) {
+        Ledger state = ledger;
+        if (state == null) return false;
+        long certified = anchor == null ? -1 : anchor.commit().height();
+        boolean haveStopped = follower.loop().nanoTime() - awaitedNanos >= STOPPED_NANOS;
+        return haveStopped && certified >= read.minHeight() && state.keeps(certified)
+                ? state.lookBack(certified, () -> tryTake(state, read, lastChance))
+                : tryTake(state, read, lastChance);
+    }
+
+    private boolean tryTake(Ledger state, StateRead read, boolean lastChance) {
+        if (state.height() < read.minHeight()) return false;
+        if (read.needsBalances() && !state.isRooted()) {
             isRootWanted = true;
             return false;
         }
-        if (!lastChance && !read.isWorthTaking(ledger)) return false;
-        read.take(ledger);
-        if (anchor != null && anchor.commit().height() == ledger.height()) read.certified(anchor);
-        else taken.addLast(new Taken(read, ledger.height(), follower.loop().nanoTime() + CERTIFICATE_WAIT_NANOS));
+        if (!lastChance && !read.isWorthTaking(state)) return false;
+        read.take(state);
+        if (anchor != null && anchor.commit().height() == state.height()) read.certified(anchor);
+        else taken.addLast(new Taken(read, state.height(), follower.loop().nanoTime() + CERTIFICATE_WAIT_NANOS));
         return true;
     }
 

@@ -1,5 +1,9 @@
 package meridian.testkit.ledger;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -41,15 +45,16 @@ class SpeculationTest {
     private static final Parallel CORES =
             (parts, part) -> IntStream.range(0, parts).parallel().forEach(part);
 
-    @Test
-    void everyKindOfOperationIsUndoneWithoutATraceAndNeverShows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyKindOfOperationIsUndoneWithoutATraceAndNeverShows(boolean keeps) {
         var undone = EnumSet.noneOf(Kind.class);
         int daysUndone = 0;
         for (long seed = 1; seed <= 6; seed++) {
             var busy = seed % 3 == 0
                     ? new BusyLedger(1, seed).run(80).switchRules().run(80)
                     : new BusyLedger(seed).run(160);
-            var pair = new Pair(busy.bench, BusyLedger.BALANCES, BusyLedger.ACCOUNTS_PER_BANK, seed);
+            var pair = new Pair(busy.bench, BusyLedger.BALANCES, BusyLedger.ACCOUNTS_PER_BANK, seed, keeps);
             pair.run(busy.blocks.stream().map(ExecutedBlock::block).toList(), 30);
             undone.addAll(pair.kindsUndone);
             daysUndone += pair.daysUndone;
@@ -58,8 +63,9 @@ class SpeculationTest {
         assertTrue(daysUndone > 0);
     }
 
-    @Test
-    void largeBlocksThatShareRootsAreUndoneAndReadOnManyThreads() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeBlocksThatShareRootsAreUndoneAndReadOnManyThreads(boolean keeps) {
         var balances = OpeningBalances.generated(BANKS, BANKS * 5_000, 1000);
         var bench = new Workbench(4, BANKS, balances, Parameters.defaults(), Parallel.ONE_THREAD);
         var random = new SplittableRandom(4);
@@ -75,15 +81,16 @@ class SpeculationTest {
             if (!bench.ledger().isRooted()) unrooted++;
         }
         assertTrue(unrooted > 10);
-        new Pair(bench, balances, 5_000, 4).run(chain, 400);
+        new Pair(bench, balances, 5_000, 4, keeps).run(chain, 400);
     }
 
-    @Test
-    void theRebuildingOfTheHeldAmountsIsUndoneAndHiddenToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRebuildingOfTheHeldAmountsIsUndoneAndHiddenToo(boolean keeps) {
         int accounts = 10_000;
         var balances = OpeningBalances.generated(BANKS, (long) BANKS * accounts, 1000);
         var bench = new Workbench(5, BANKS, balances, Parameters.defaults(), Parallel.ONE_THREAD);
-        var pair = new Pair(bench, balances, accounts, 5);
+        var pair = new Pair(bench, balances, accounts, 5, keeps);
         pair.settle(bench.openings().block());
         var lasting = new Operation.Hold(new UUID(1, 1), ALICE, BOB, 5, bench.timeMs() + 1000, Reference.NONE);
         pair.settle(bench.execute(List.of(bench.batch(0, List.of(lasting)))).block());
@@ -177,13 +184,18 @@ class SpeculationTest {
 
         private final Workbench bench;
         private final int accountsPerBank;
+        /// Whether `eager` keeps its last few final states, of which these are the true proofs.
+        private final boolean keeps;
+
+        private final Map<Long, List<Object>> earlier = new HashMap<>();
         private final SplittableRandom random;
         private final RandomOperations rivalTraffic;
         /// What `eager` has executed above its final height.
         private final List<ExecutedBlock> ahead = new ArrayList<>();
         private final List<Frozen> frozen = new ArrayList<>();
 
-        Pair(Workbench bench, OpeningBalances balances, int accountsPerBank, long seed) {
+        Pair(Workbench bench, OpeningBalances balances, int accountsPerBank, long seed, boolean keeps) {
+            this.keeps = keeps;
             this.bench = bench;
             this.accountsPerBank = accountsPerBank;
             plain = Ledger.open(bench.genesis(), Workbench.SCHEME, balances, Parallel.ONE_THREAD);
@@ -212,11 +224,16 @@ class SpeculationTest {
         }
 
         void settle(Block block) {
+            if (keeps) earlier.put(plain.height(), proofsOf(plain));
             ExecutedBlock expected = plain.execute(block);
             if (!ahead.isEmpty() && !ahead.getFirst().block().hash().equals(block.hash())) forgetFrom(0);
             if (!ahead.isEmpty())
                 assertEquals(expected.results(), ahead.removeFirst().results());
-            ExecutedBlock actual = random.nextBoolean() ? eager.execute(block) : eager.replay(block, expected.commit());
+            ExecutedBlock actual = keeps
+                    ? eager.executeAndKeep(block)
+                    : random.nextBoolean() ? eager.execute(block) : eager.replay(block, expected.commit());
+            if (keeps) eager.forgetBelow(block.height() - 1 - random.nextInt(6));
+            if (keeps && block.header().acts().isEmpty() && block.height() > 1) assertTrue(eager.keeps(block.height() - 1));
             assertEquals(expected.results(), actual.results());
             assertEquals(expected.bound(), actual.bound());
             assertEquals(expected.supply(), actual.supply());
@@ -228,6 +245,10 @@ class SpeculationTest {
             assertEquals(plain.summary(), eager.summary());
             assertEquals(plain.banks(), eager.banks());
             assertEquals(plain.bound(), eager.bound());
+            for (long height = eager.height() - 1; eager.keeps(height); height--) {
+                List<Object> expected = earlier.get(height);
+                assertTrue(eager.lookBack(height, () -> proofsOf(eager).equals(expected)));
+            }
             int bank = random.nextInt(BANKS);
             assertArrayEquals(
                     plain.proveBank(bank).encoded(), eager.proveBank(bank).encoded());
@@ -235,6 +256,13 @@ class SpeculationTest {
                 var account = new AccountId(random.nextInt(BANKS + 1), random.nextInt(3 * accountsPerBank));
                 assertEquals(plain.proveAccount(account), eager.proveAccount(account));
             }
+        }
+
+        private static List<Object> proofsOf(Ledger ledger) {
+            var proofs = new ArrayList<Object>(List.of(ledger.commit(), new Bytes(ledger.proveBank(0).encoded())));
+            for (int i = 0; ledger.isRooted() && i < 3 * BANKS; i++)
+                proofs.add(ledger.proveAccount(new AccountId(i % BANKS, 1 + i / BANKS)));
+            return proofs;
         }
 
         private static void compareSnapshots(Frozen both) {

@@ -87,14 +87,16 @@ class OwnFloorTest {
     }
 
     @Test
-    @KnownBug("no balance was proven")
     void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
         consortium.nodes().stream()
                 .filter(node -> !consortium.members().contains(node))
                 .forEach(Host::kill);
         answerEarlyAndLoseTheCommits();
 
-        requireProven(writer.balance(alice.id(), 1, true));
+        var balance = writer.balance(alice.id(), 1, true);
+        requireProven(balance);
+        assertEquals(1000, balance.join().state().orElseThrow().balance());
+        requireProven(writer.core().withOwnFloor().feed(1, 0, 1, ofSeconds(2)));
     }
 
     private long answerEarlyAndLoseTheCommits() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// Equal-sized records under a [StateTree]. Records are changed in place, and hashed only when a root is wanted.
 /// Confined to one loop, except where a method says otherwise.
 ///
-/// Changes made after a [#savepoint] can be rolled back. The *settled* tree is the one before all such changes, and it
+/// Changes made after a [#savepoint] can be rolled back. The *settled* tree is the one at a chosen savepoint, and it
 /// is what [#path] and [#freeze] show.
 public final class RecordTree {
     private static final int PREFETCHED = 16;
@@ -30,6 +30,7 @@ public final class RecordTree {
     /// The oldest first.
     private final List<Savepoint> savepoints = new ArrayList<>();
 
+    private int settledAt;
     private @Nullable Savepoint newest;
 
     /// Growing one anew for each large block costs more than filling it.
@@ -105,19 +106,29 @@ public final class RecordTree {
         }
     }
 
-    /// Drops the oldest savepoint, which settles the changes up to the next.
+    /// Drops the oldest savepoint, so that the changes up to the next can no longer be taken back.
     public void release() {
         spare = savepoints.removeFirst().oldBytes().recycled();
         if (savepoints.isEmpty()) newest = null;
     }
 
+    /// Makes the settled tree the one at this savepoint, counted from the oldest. Their number names the present tree.
+    public void settleAt(int savepoint) {
+        settledAt = savepoint;
+    }
+
     int settledSize() {
-        return savepoints.isEmpty() ? size : savepoints.getFirst().size();
+        return settledAt == savepoints.size() ? size : savepoints.get(settledAt).size();
+    }
+
+    /// The newest first.
+    private List<Savepoint> unsettled() {
+        return savepoints.subList(settledAt, savepoints.size()).reversed();
     }
 
     byte[] settledCopyOf(int index) {
         byte[] copy = copyOf(index);
-        for (Savepoint savepoint : savepoints.reversed()) savepoint.oldBytes().revert(index, copy);
+        for (Savepoint savepoint : unsettled()) savepoint.oldBytes().revert(index, copy);
         return copy;
     }
 
@@ -177,7 +188,7 @@ public final class RecordTree {
         byte[] roots = settled == 0 ? new byte[0] : settledHashes(chunking.level(), 0, chunking.chunks());
         var view = new FrozenTree(chunking, roots, records.pinned());
         var old = new HashMap<Integer, byte[]>();
-        for (Savepoint savepoint : savepoints.reversed())
+        for (Savepoint savepoint : unsettled())
             savepoint.oldBytes().revertAll(index -> old.computeIfAbsent(index, this::copyOf));
         old.forEach(view::preserve);
         frozen.removeIf(FrozenTree::isReleased);
@@ -248,7 +259,7 @@ public final class RecordTree {
 
     private byte[] settledHashes(int level, int first, int count) {
         byte[] copy = levels.get(level).copyOf(first, count);
-        for (int i = savepoints.size() - 1; i >= 0; i--) savepoints.get(i).revertHashes(level, first, copy);
+        for (int i = savepoints.size() - 1; i >= settledAt; i--) savepoints.get(i).revertHashes(level, first, copy);
         return copy;
     }
 
