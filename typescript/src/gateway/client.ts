@@ -97,6 +97,19 @@ function serves({ status, text }: Reply): boolean {
   return !outcomes.some(({ reason }) => UNSERVED.has(reason ?? ""));
 }
 
+/** The ids of a write that this attempt has not sent. */
+function unsentAmong(ids: string[], { status, text }: Reply): string[] {
+  if (status >= 400 && status < 500) return ids;
+  if (ids.length === 0 || !text.startsWith("[")) return [];
+  const outcomes = z
+    .array(z.object({ status: z.string() }))
+    .length(ids.length)
+    .safeParse(parseJson(text)).data;
+  return ids.filter((_, position) => UNSENT.has(outcomes?.[position]?.status ?? ""));
+}
+
+const UNSENT = new Set(["refused", "unknown", "conflict", "invalid"]);
+
 const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_force", "chain_stuck"]);
 
 const higher = (one: bigint, other: bigint) => (one > other ? one : other);
@@ -136,7 +149,6 @@ export class Gateway {
     for (const [position, transfer] of transfers.entries()) {
       const outcome = await this.#outcome(transfer.id, answers[position]);
       check(!("file" in outcome) || settles(outcome, transfer), `the receipt of ${transfer.id} has other terms`);
-      if (!("file" in outcome) && outcome.status !== "pending") this.#attempts.refused(`${transfer.id}`);
       outcomes.push(outcome);
     }
     return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
@@ -151,7 +163,7 @@ export class Gateway {
       if ("certificate" in outcome) {
         this.#attempts.certified(`${ids[position]}`);
         this.#told(outcome.height);
-      } else if (outcome.status !== "pending") this.#attempts.refused(`${ids[position]}`);
+      }
     }
     return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
   }
@@ -270,7 +282,7 @@ export class Gateway {
     const reply = await this.#addresses.call(async (url, signal) => {
       for (const id of paying) this.#attempts.begin(id);
       const got = await this.#fetch(`${url}/v1/${path}`, method, query, body, signal);
-      if (got.status >= 400 && got.status < 500) for (const id of paying) this.#attempts.refused(id);
+      for (const id of unsentAmong(paying, got)) this.#attempts.refused(id);
       return got;
     }, serves);
     const answer = parseJson(reply.text);
@@ -282,13 +294,24 @@ export class Gateway {
 
   async #fetch(url: string, method: string, query: Query, body: unknown, unwanted: AbortSignal): Promise<Reply> {
     const { token, timeoutMs = 10_000 } = this.#options;
-    const response = await fetch(`${url}?${new URLSearchParams({ ...query, timeout_ms: `${timeoutMs}` })}`, {
-      method,
-      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
-      body: stringify(body),
-      redirect: "error",
-      signal: AbortSignal.any([unwanted, AbortSignal.timeout(timeoutMs + GRACE_MS)]),
-    });
-    return { status: response.status, text: await response.text() };
+    // The timer of `AbortSignal.timeout` is lost at a garbage collection if only `AbortSignal.any` refers to it.
+    const over = new AbortController();
+    const timer = setTimeout(
+      () => over.abort(new DOMException("the gateway did not answer in time", "TimeoutError")),
+      timeoutMs + GRACE_MS,
+    );
+    unwanted.addEventListener("abort", () => over.abort(), { once: true });
+    try {
+      const response = await fetch(`${url}?${new URLSearchParams({ ...query, timeout_ms: `${timeoutMs}` })}`, {
+        method,
+        headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+        body: stringify(body),
+        redirect: "error",
+        signal: over.signal,
+      });
+      return { status: response.status, text: await response.text() };
+    } finally {
+      clearTimeout(timer);
+    }
   }
 }

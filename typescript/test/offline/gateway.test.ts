@@ -145,3 +145,24 @@ test("a partly paid array and a cancel go on from a gateway that is cut off", as
   assert.equal(outcomes[1]?.status, "applied");
   assert.deepEqual(await new Gateway(options).cancel(transfer.id), { status: "pending", reason: "timeout" });
 });
+
+test("what both gateways refuse is refused", async (t) => {
+  const gateway = gatewaySaying(t, [refused, refused], { url: ["http://a.invalid", "http://b.invalid"] });
+  assert.equal((await gateway.send([transfer]))[0]?.status, "refused");
+});
+
+test("a call at a frozen gateway ends by a timer that the client itself holds", async (t) => {
+  const gateway = gatewaySaying(t, [], { timeoutMs: 1000 });
+  const signals: AbortSignal[] = [];
+  t.mock.method(globalThis, "fetch", (_: string, { signal }: { signal: AbortSignal }) => {
+    signals.push(signal);
+    return new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+  });
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+
+  const call = gateway.send([transfer]);
+  t.mock.timers.tick(11_000);
+
+  assert.equal(signals[0]?.aborted, true);
+  await assert.rejects(call, { name: "TimeoutError" });
+});
