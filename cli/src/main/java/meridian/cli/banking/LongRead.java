@@ -1,5 +1,6 @@
 package meridian.cli.banking;
 
+import java.net.http.HttpResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 
 /// A read that may take hours, from whichever of a bank's gateways serves it. No timeout could tell that from a frozen
-/// gateway, so the gateway is asked for a sign of life meanwhile.
+/// gateway, so the gateway is asked for its health meanwhile. One that is unwell is left for one that is well.
 record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
     /// A gateway gives up by itself when the nodes stop serving it.
     private static final Duration LONGEST = Duration.ofHours(12);
@@ -25,6 +26,9 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
 
     /// When there is no other gateway to go on to.
     private static final Duration LAST_SILENCE = Duration.ofSeconds(30);
+
+    private static final int WELL = 200;
+    private static final int NO_ANSWER = 0;
 
     interface Consumer<T> {
         T take(InputStream body) throws IOException;
@@ -39,14 +43,14 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
             try {
                 body = whileAlive(
                         gateway,
-                        isLast ? LAST_SILENCE : SILENCE,
+                        gateways.subList(i + 1, gateways.size()),
                         () -> http.open(gateway, ClusterHttp.request(gateway, path, LONGEST))
                                 .body());
             } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | Silent e) {
                 if (isLast) throw e;
                 continue;
             }
-            return whileAlive(gateway, LAST_SILENCE, () -> {
+            return whileAlive(gateway, List.of(), () -> {
                 try (body) {
                     return consumer.take(body);
                 }
@@ -54,7 +58,7 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
         }
     }
 
-    private <T> T whileAlive(Entry gateway, Duration silence, Callable<T> step) throws InterruptedException {
+    private <T> T whileAlive(Entry gateway, List<Entry> others, Callable<T> step) throws InterruptedException {
         var task = new FutureTask<>(step);
         Thread.startVirtualThread(task);
         try {
@@ -62,8 +66,10 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
                 try {
                     return task.get(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException _) {
-                    var sign = http.probe(gateway, "/health/" + gateway.bank(), silence);
-                    if (sign.get().isEmpty() && !task.isDone()) throw new Silent(gateway);
+                    int health = healthOf(gateway, others.isEmpty() ? LAST_SILENCE : SILENCE);
+                    boolean isLeft = health == NO_ANSWER
+                            || (health != WELL && others.stream().anyMatch(other -> healthOf(other, SILENCE) == WELL));
+                    if (isLeft && !task.isDone()) throw new Silent(gateway);
                 }
             }
         } catch (ExecutionException e) {
@@ -71,6 +77,13 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
         } finally {
             task.cancel(true);
         }
+    }
+
+    private int healthOf(Entry gateway, Duration timeout) {
+        return http.probe(gateway, "/health/" + gateway.bank(), timeout)
+                .join()
+                .map(HttpResponse::statusCode)
+                .orElse(NO_ANSWER);
     }
 
     private static final class Silent extends CommandFailure {

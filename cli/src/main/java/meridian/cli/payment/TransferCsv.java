@@ -44,23 +44,33 @@ final class TransferCsv {
         UUID id = row.get("id", Spellings::id);
         Optional<AccountId> from = row.get("from", spellings::knownAccount);
         Optional<AccountId> to = row.get("to", spellings::knownAccount);
-        long amount = row.get("amount", spellings::amount);
         long deadlineMs = row.getOr("deadline_ms", Spellings::milliseconds, Operation.NO_DEADLINE);
         Reference reference = row.getOr("reference", Reference::new, Reference.NONE);
         boolean isLinked = row.getOr("linked", TransferCsv::flag, false);
         boolean isOurCurrency = spellings.isOurCurrency(row.text("currency"));
         if (isOurCurrency && from.isPresent() && to.isPresent()) {
+            long amount = row.get("amount", spellings::amount);
             transfers.add(new Operation.Transfer(id, from.get(), to.get(), amount, deadlineMs, reference, isLinked));
         } else {
             var asWritten = new Order(
                     id,
                     row.get("from", spellings::accountText),
                     row.get("to", spellings::accountText),
-                    spellings.format(amount));
+                    row.get("amount", text -> amountAsWritten(text, isOurCurrency)));
             String unknownBank = from.isEmpty() ? "unknown_payer_bank" : "unknown_payee_bank";
             transfers.addInvalid(asWritten, isOurCurrency ? unknownBank : "wrong_currency");
         }
         if (!isLinked) closeGroup();
+    }
+
+    /// Another currency may have more decimals than the ledger's.
+    private String amountAsWritten(String text, boolean isOurCurrency) {
+        try {
+            return spellings.format(spellings.amount(text));
+        } catch (IllegalArgumentException e) {
+            if (isOurCurrency || !text.matches("[0-9]{1,18}[.,][0-9]{1,5}")) throw e;
+            return text.replace(',', '.');
+        }
     }
 
     /// Sending the rest of a group without one of its members would link the wrong transfers. Only one bank's can be

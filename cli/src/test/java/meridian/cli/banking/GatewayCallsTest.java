@@ -1,5 +1,6 @@
 package meridian.cli.banking;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -108,6 +109,17 @@ class GatewayCallsTest {
         assertEquals(
                 "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&min_height=12&own_floor=true",
                 List.copyOf(asked).getLast());
+    }
+
+    @Test
+    void aReportDoesNotWaitAtAGatewayThatIsCutOffWhileTheSpareIsWell() throws Exception {
+        server.createContext("/gateway-1/v1/report", _ -> {});
+        answers.addAll(List.of("503 {}", "200 {}", "200 the report"));
+        var read = new LongRead(http, List.of(gateway("gateway-1", "B01"), gateway("gateway-3", "B01")), "/v1/report");
+
+        assertEquals(
+                "the report",
+                assertTimeoutPreemptively(Duration.ofMinutes(1), () -> read.into(body -> new String(body.readAllBytes(), UTF_8))));
     }
 
     private Status sendAsB01(String... scripted) throws InterruptedException {

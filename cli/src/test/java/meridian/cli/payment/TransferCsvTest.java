@@ -21,6 +21,18 @@ class TransferCsvTest {
     private static final UUID ID = new UUID(1, 2);
 
     @Test
+    void aRowInACurrencyWithMoreDecimalsIsInvalidAndStopsNoOther() throws IOException {
+        String text = "id,from,to,amount,currency\n%s,B01-1,B02-1,12.50,EUR\n%<s,B01-1,B02-1,100,JPY\n".formatted(ID);
+        var yen = new Spellings("JPY", 0, List.of("B01", "B02"));
+
+        Transfers read = TransferCsv.read("pay.csv", new ByteArrayInputStream(text.getBytes(UTF_8)), yen, false);
+
+        assertEquals("wrong_currency", read.whyInvalid(0));
+        assertEquals("12.50", read.order(0).amount());
+        assertEquals("B01", read.bankToAsk(1));
+    }
+
+    @Test
     void everyFieldOfATransferOverHttpIsAColumn() throws IOException {
         assertEquals(
                 new Order(ID, "B01-1", "B02-1", "5.00", 1700L, "beef", true),

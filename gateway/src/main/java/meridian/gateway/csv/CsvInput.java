@@ -125,8 +125,7 @@ public final class CsvInput {
                 if (summed != null && checkTotal(row, summed)) continue;
                 requireNothingUnread(cells, header);
                 rows.accept(row);
-                // Past the largest amount it stays negative, which no total can be.
-                if (summed != null && sum >= 0) sum += summed.minorUnits().applyAsLong(row.text(summed.column()));
+                if (summed != null) addToSum(row, summed);
                 if (summed != null && hasThreeDecimals) points.see(row, row.text(summed.column()));
                 last.see(cells);
                 endsInData = true;
@@ -139,6 +138,15 @@ public final class CsvInput {
         if (oddity != null) {
             throw failure("the file looks cut off, since it has no last line end and " + oddity
                     + "; if it is whole, add the line end");
+        }
+    }
+
+    /// Past the largest amount, or after one that is not of this ledger, it stays negative, which no total can be.
+    private void addToSum(Row row, Columns.Sum summed) {
+        try {
+            if (sum >= 0) sum += summed.minorUnits().applyAsLong(row.text(summed.column()));
+        } catch (IllegalArgumentException _) {
+            sum = -1;
         }
     }
 
