@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -19,12 +20,18 @@ final class Mail {
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
     private static final int PROOF_BYTES = 1024;
 
+    /// Calls and their timeouts wait behind no more than this many messages, however far a starved loop lags.
+    private static final int MOST_IN_LINE = 64;
+
+    private final Loop loop;
+    private final AtomicInteger waiting = new AtomicInteger();
     private final Mailbox<Peer.Node> mailbox;
     private final LongPredicate isAsked;
     private final BiConsumer<Peer.Node, ClientMessage> receiver;
 
     /// @param isAsked says on any thread whether the question with this id is open
     Mail(Loop loop, LongPredicate isAsked, BiConsumer<Peer.Node, ClientMessage> receiver) {
+        this.loop = loop;
         this.mailbox = new Mailbox<>(loop, SHARE_BYTES, MAX_WAIT);
         this.isAsked = isAsked;
         this.receiver = receiver;
@@ -33,7 +40,13 @@ final class Mail {
     void offer(Peer.Node from, ClientMessage message) {
         if (message instanceof ClientMessage.Reply reply && !isAsked.test(reply.id())) return;
         ClientMessage screened = Balances.screen(message);
-        mailbox.post(from, bytesOf(screened), () -> receiver.accept(from, screened));
+        boolean isTaken = mailbox.add(from, bytesOf(screened), () -> receiver.accept(from, screened));
+        if (isTaken && waiting.incrementAndGet() <= MOST_IN_LINE) loop.post(this::deliver);
+    }
+
+    private void deliver() {
+        if (waiting.getAndDecrement() > MOST_IN_LINE) loop.post(this::deliver);
+        mailbox.runNext();
     }
 
     /// About what it keeps alive. Those that a busy gateway gets all the time are not encoded to find out.

@@ -15,7 +15,8 @@ import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
 /// What a gateway does while it does not write: it keeps a line to the writer, forwards calls on it, and takes over if
-/// the writer fails while a caller waits. Without a caller it never does, so two gateways have nothing to fight over.
+/// the writer fails while a caller waits. Without a caller it does so only from a writer that has long been stuck,
+/// so two gateways have nothing to fight over.
 ///
 /// A gateway that starts looks for a writer in the same way, and opens only if it finds none.
 final class Spare {
@@ -29,6 +30,9 @@ final class Spare {
 
     /// Without a quorum's receipts it cannot take over, even if it sees the ledger go on.
     private static final long UNCARRIED_NANOS = 2_000_000_000L;
+
+    /// By then the writer calls itself unwell, so a load balancer may send no caller to either gateway.
+    private static final long STUCK_NANOS = 4_000_000_000L;
 
     private final Environment environment;
     private final Loop loop;
@@ -56,6 +60,9 @@ final class Spare {
     private boolean isRouteOpen;
     private long heardNanos;
     private long carriedNanos;
+    /// When the writer was last heard of and not stalled.
+    private long unstalledNanos;
+
     private long nextProbeNanos;
     private long watchedNanos;
     private boolean watching;
@@ -79,7 +86,7 @@ final class Spare {
         this.readHead = readHead;
         forwards = new Forwards(loop, floor, tenure.writes().callers());
         nextProbeNanos = loop.nanoTime();
-        heardNanos = loop.nanoTime() - OVERDUE_NANOS;
+        unstalledNanos = heardNanos = loop.nanoTime() - OVERDUE_NANOS;
     }
 
     void forward(Submission submission) {
@@ -168,11 +175,13 @@ final class Spare {
 
     private void heard(Letter letter) {
         tenure.writes().callers().untold().twinned();
+        boolean wasInTouch = hearsWriter();
         heardNanos = loop.nanoTime();
         carried();
         probing.reset();
         if (nextProbeNanos - heardNanos > OVERDUE_NANOS) nextProbeNanos = heardNanos + OVERDUE_NANOS;
         boolean isStalled = letter.kind() == Letter.Kind.STALLED && fitness.hasQuorum();
+        if (!isStalled || !wasInTouch) unstalledNanos = heardNanos;
         failover.replied(letter.serial(), isStalled, certificates.height(), heardNanos);
     }
 
@@ -180,6 +189,7 @@ final class Spare {
         Hash next = tenure.seeksWriter() ? last : null;
         if (next == null && opening == null) return;
         opening = next;
+        unstalledNanos = loop.nanoTime();
         carried();
         identity = environment.random().nextLong();
         lineNumber = 0;
@@ -219,7 +229,12 @@ final class Spare {
 
     private boolean isNeeded() {
         return tenure.seeksWriter()
-                && (tenure.isOpening() || tenure.writes().callers().operations() > 0 || forwards.hasLookups());
+                && (tenure.isOpening() || tenure.writes().callers().operations() > 0 || forwards.hasLookups() || isWriterStuck());
+    }
+
+    /// Whether its batches have long had no certificate, though this gateway sees the ledger go on.
+    private boolean isWriterStuck() {
+        return hearsWriter() && heardNanos - unstalledNanos > STUCK_NANOS;
     }
 
     private void startWatching() {
@@ -252,7 +267,7 @@ final class Spare {
 
     /// Why a call could be paid neither through the writer nor in its place, or empty.
     String problem() {
-        if (line != null && hearsWriter()) return "";
+        if (line != null && hearsWriter()) return isWriterStuck() ? Reasons.CHAIN_STUCK : "";
         if (isUncarried()) return Reasons.NO_QUORUM;
         return tenure.canTakeOver() ? "" : GatewayState.OPENING.label();
     }

@@ -24,7 +24,8 @@ public sealed interface Question extends Writable {
 
     /// The bank's state, its chain head included.
     ///
-    /// @param wantsNews the gateway asks to learn whether anything has happened. Otherwise any state at that height or
+    /// @param wantsNews the gateway asks to learn whether anything has happened. Otherwise any state at that height
+    or
     ///     above will do
     record Head(long minHeight, boolean wantsNews) implements Question {
         public Head(long minHeight) {

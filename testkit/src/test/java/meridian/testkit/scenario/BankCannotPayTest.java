@@ -1,5 +1,8 @@
 package meridian.testkit.scenario;
 
+import meridian.testkit.simulation.SimGateway;
+import meridian.protocol.operation.Operation;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -50,6 +53,33 @@ class BankCannotPayTest {
         assertEquals(Answer.uncertified(Status.UNKNOWN, Reasons.KEY_NOT_IN_FORCE), promptly(alice.pay(bob, 1)));
         consortium.runFor(ofMillis(100));
         assertEquals(Reasons.KEY_NOT_IN_FORCE, problem());
+    }
+
+    @Test
+    void aSpareIsNotWellWhileTheLedgerTakesNothingOfItsBank() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(1));
+        var loss = consortium.network().drop(envelope -> envelope.carries(ClientMessage.Submit.class));
+        var _ = bank.gateway().submit(new Operation.Cancel(bank.newId()), null, ofSeconds(1));
+        consortium.runFor(ofSeconds(6));
+        for (int second = 0; second < 10; second++) {
+            consortium.runFor(ofSeconds(1));
+            assertFalse(spare.core().status().canPay());
+        }
+
+        loss.end();
+        consortium.await("it can pay", () -> spare.core().status().canPay());
+    }
+
+    @Test
+    void aSpareTakesOverFromAStuckWriterThoughNoCallerComesToIt() {
+        SimGateway writer = bank.gateway();
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(1));
+        consortium.network().drop(envelope -> envelope.isFrom(writer) && envelope.carries(ClientMessage.Submit.class));
+        var _ = writer.submit(new Operation.Cancel(bank.newId()), null, ofSeconds(1));
+
+        consortium.await("it takes over", spare::isServing);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import meridian.protocol.committee.Peer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -50,6 +51,18 @@ class WaitingCallsTest {
         consortium.runFor(ofMillis(100));
         for (int i = 0; i < 5 && resend.get() != null; i++) System.gc();
         assertNull(resend.get());
+    }
+
+    @Test
+    void aTimeoutDoesNotWaitBehindAllThatTheNodesHaveSent() {
+        var _ = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+        var call = writer.submit(transfer(), null, ofMillis(100));
+        consortium.runFor(ofMillis(20));
+
+        writer.starve(ofMillis(1));
+        for (int i = 0; i < 4000; i++) writer.core().receive(new Peer.Node("core-1"), new ClientMessage.Unavailable(0));
+
+        assertTrue(consortium.runUntil(ofMillis(500), call::isDone));
     }
 
     /// A chain of futures, one for each attempt, would come to over 100 MB.
