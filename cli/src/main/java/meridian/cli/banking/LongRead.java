@@ -1,8 +1,8 @@
 package meridian.cli.banking;
 
-import java.net.http.HttpResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

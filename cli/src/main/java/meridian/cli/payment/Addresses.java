@@ -1,6 +1,5 @@
 package meridian.cli.payment;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import static java.util.Objects.requireNonNull;
 
 import java.net.ConnectException;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
@@ -37,7 +37,8 @@ final class Addresses {
 
     Addresses(List<Entry> gateways) {
         this.gateways = gateways;
-        servedNanos = new AtomicLongArray(gateways.stream().mapToLong(_ -> System.nanoTime()).toArray());
+        servedNanos = new AtomicLongArray(
+                gateways.stream().mapToLong(_ -> System.nanoTime()).toArray());
     }
 
     /// Returns the first value that `serves`, or else the first at all. With none, it throws a failure: if there
@@ -76,7 +77,8 @@ final class Addresses {
     }
 
     /// Calls that this gateway serves meanwhile show that it is only busy.
-    private <T> @Nullable Ending<T> beforeSilence(int position, BlockingQueue<Ending<T>> coming) throws InterruptedException {
+    private <T> @Nullable Ending<T> beforeSilence(int position, BlockingQueue<Ending<T>> coming)
+            throws InterruptedException {
         for (long leftNanos = SILENCE.toNanos(); leftNanos > 0; ) {
             Ending<T> next = coming.poll(leftNanos, TimeUnit.NANOSECONDS);
             if (next != null) return next;

@@ -1,9 +1,9 @@
 package meridian.cli.banking;
 
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -119,7 +119,8 @@ class GatewayCallsTest {
 
         assertEquals(
                 "the report",
-                assertTimeoutPreemptively(Duration.ofMinutes(1), () -> read.into(body -> new String(body.readAllBytes(), UTF_8))));
+                assertTimeoutPreemptively(
+                        Duration.ofMinutes(1), () -> read.into(body -> new String(body.readAllBytes(), UTF_8))));
     }
 
     private Status sendAsB01(String... scripted) throws InterruptedException {

@@ -1,15 +1,15 @@
 package meridian.client.core;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import meridian.client.Answer;
-import meridian.client.Status;
-import meridian.client.Reasons;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.UUID;
+import meridian.client.Answer;
+import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.protocol.operation.OperationCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,13 @@ final class Forwarded {
                     || Admission.agreesWithAnother(cursor, answer.status() == Status.CANCELLED);
             if (agrees && submission.takes(answer.basis())) {
                 submission.certify(
-                        position, answer.status(), answer.reason(), answer.height(), answer.index(), true, answer.basis());
+                        position,
+                        answer.status(),
+                        answer.reason(),
+                        answer.height(),
+                        answer.index(),
+                        true,
+                        answer.basis());
             } else {
                 submission.answer(position, Status.PENDING, Reasons.NOT_THE_WRITER);
             }

@@ -1,7 +1,7 @@
 package meridian.client.core;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import meridian.protocol.chain.Limits;

@@ -229,7 +229,10 @@ final class Spare {
 
     private boolean isNeeded() {
         return tenure.seeksWriter()
-                && (tenure.isOpening() || tenure.writes().callers().operations() > 0 || forwards.hasLookups() || isWriterStuck());
+                && (tenure.isOpening()
+                        || tenure.writes().callers().operations() > 0
+                        || forwards.hasLookups()
+                        || isWriterStuck());
     }
 
     /// Whether its batches have long had no certificate, though this gateway sees the ledger go on.

@@ -24,9 +24,7 @@ public sealed interface Question extends Writable {
 
     /// The bank's state, its chain head included.
     ///
-    /// @param wantsNews the gateway asks to learn whether anything has happened. Otherwise any state at that height
-    or
-    ///     above will do
+    /// @param wantsNews it asks whether anything has happened. Otherwise any state from that height on will do
     record Head(long minHeight, boolean wantsNews) implements Question {
         public Head(long minHeight) {
             this(minHeight, true);

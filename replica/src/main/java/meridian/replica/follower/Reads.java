@@ -88,8 +88,10 @@ public final class Reads implements Part {
 
     private void admit(Peer.Gateway gateway, Query query) {
         FollowerStatus status = follower.status();
-        boolean serves = status.isFollowing() && status.roster().hasBank(gateway.bank())
-                && (isCurrent.getAsBoolean() || (wasCurrent && sufficientHeight(query.question()) <= status.certifiedHeight()));
+        boolean serves = status.isFollowing()
+                && status.roster().hasBank(gateway.bank())
+                && (isCurrent.getAsBoolean()
+                        || (wasCurrent && sufficientHeight(query.question()) <= status.certifiedHeight()));
         boolean isEpochsBehind = follower.epochs().epoch() - query.epoch() > HANDOVERS_BESIDE_A_FINDING;
         if (isEpochsBehind) sendHandovers(gateway, query.epoch());
         if (!serves || isEpochsBehind) {

@@ -48,7 +48,8 @@ final class StateReads {
     /// The state has advanced and is hashed.
     void settled(Ledger state) {
         ledger = state;
-        if (anchor != null && state.height() == anchor.commit().height() + 1) awaitedNanos = follower.loop().nanoTime();
+        if (anchor != null && state.height() == anchor.commit().height() + 1)
+            awaitedNanos = follower.loop().nanoTime();
         if (state.isRooted()) isRootWanted = false;
         waiting.removeIf(entry -> tryTake(entry.read(), false));
     }

@@ -1,6 +1,5 @@
 package meridian.server.http;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.server.http.Request.TimeLimit;
 
 /// Ends a call whose handler cannot, as when the thread that keeps its timeout hangs on a disk.

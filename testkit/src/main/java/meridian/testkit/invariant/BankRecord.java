@@ -1,10 +1,10 @@
 package meridian.testkit.invariant;
 
-import static meridian.testkit.invariant.Promise.UNKNOWN_ONLY_IF_SO;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 import static meridian.testkit.invariant.Promise.EXACTLY_ONCE;
 import static meridian.testkit.invariant.Promise.ONE_FIRST_ANSWER;
 import static meridian.testkit.invariant.Promise.REFUSED_NEVER_APPLIES;
+import static meridian.testkit.invariant.Promise.UNKNOWN_ONLY_IF_SO;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -138,7 +138,8 @@ final class BankRecord {
                 placement == null || all.stream().anyMatch(other -> !other.ruledOut),
                 () -> attempt.gateway + " refused what is on the ledger as " + placement);
         REFUSED_NEVER_APPLIES.require(
-                !attempt.wasPlaced, () -> attempt.gateway + " refused what was on the ledger before the call: " + placement);
+                !attempt.wasPlaced,
+                () -> attempt.gateway + " refused what was on the ledger before the call: " + placement);
     }
 
     private void requireNotGivenUp(UUID id) {

@@ -1,9 +1,5 @@
 package meridian.testkit.ledger;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -13,7 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -36,6 +34,8 @@ import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A ledger that speculates, wrongly half of the time, beside one that executes only final blocks.
 class SpeculationTest {
@@ -233,7 +233,8 @@ class SpeculationTest {
                     ? eager.executeAndKeep(block)
                     : random.nextBoolean() ? eager.execute(block) : eager.replay(block, expected.commit());
             if (keeps) eager.forgetBelow(block.height() - 1 - random.nextInt(6));
-            if (keeps && block.header().acts().isEmpty() && block.height() > 1) assertTrue(eager.keeps(block.height() - 1));
+            if (keeps && block.header().acts().isEmpty() && block.height() > 1)
+                assertTrue(eager.keeps(block.height() - 1));
             assertEquals(expected.results(), actual.results());
             assertEquals(expected.bound(), actual.bound());
             assertEquals(expected.supply(), actual.supply());
@@ -259,7 +260,8 @@ class SpeculationTest {
         }
 
         private static List<Object> proofsOf(Ledger ledger) {
-            var proofs = new ArrayList<Object>(List.of(ledger.commit(), new Bytes(ledger.proveBank(0).encoded())));
+            var proofs = new ArrayList<Object>(
+                    List.of(ledger.commit(), new Bytes(ledger.proveBank(0).encoded())));
             for (int i = 0; ledger.isRooted() && i < 3 * BANKS; i++)
                 proofs.add(ledger.proveAccount(new AccountId(i % BANKS, 1 + i / BANKS)));
             return proofs;

@@ -1,11 +1,9 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.simulation.SimGateway;
-import meridian.protocol.operation.Operation;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import meridian.client.Answer;
@@ -13,10 +11,12 @@ import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 

@@ -119,10 +119,7 @@ class FalseEarlyCertificateTest {
         var transfer = new Operation.Transfer(alice.bank().newId(), alice.id(), bob.id(), 60);
         var answer = new CompletableFuture<Answer>();
         // The checker never sees the OUTCOMEs that were made up, so it is not shown the answer either.
-        var _ = consortium
-                .checker()
-                .banks()
-                .submitted(alice.bank().index(), "unchecked", transfer, Await.FIRST);
+        var _ = consortium.checker().banks().submitted(alice.bank().index(), "unchecked", transfer, Await.FIRST);
         var _ = gateway.core().submit(transfer, Await.FIRST, ofSeconds(5)).thenAccept(answer::complete);
         consortium.runFor(ofMillis(150));
         return answer;

@@ -1,7 +1,5 @@
 package meridian.testkit.scenario;
 
-import org.junit.jupiter.api.Test;
-import meridian.testkit.simulation.SimBank;
 import static java.time.Duration.ofSeconds;
 
 import java.util.List;
@@ -9,8 +7,10 @@ import meridian.protocol.act.Change;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.roster.Bank;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -15,7 +15,6 @@ import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
-import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Costs;

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /// Two gateways that are both alive do not go on taking the bank from each other.
 class RivalGatewaysTest {
-    private final Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(4).banks(1).start();
     private final SimBank bank = consortium.bank(0);
     private final List<SimGateway> gateways = List.of(bank.gateway(), bank.addSpare());
 

@@ -1,7 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.client.Reasons;
-import meridian.protocol.operation.Operations;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,11 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
 import meridian.client.Attempts;
 import meridian.client.ClientSettings;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Operations;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.ImpatientCallers;
 import meridian.testkit.simulation.Payment;

@@ -1,15 +1,15 @@
 package meridian.testkit.scenario;
 
-import meridian.client.Await;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
@@ -180,7 +180,9 @@ class UnknownFateTest {
         assertTrue(atOnce(spare, new Operation.Cancel(forwarded.id())).isApplied());
         assertTrue(atOnce(spare, new Operation.Cancel(lookedUp.id())).isApplied());
         assertEquals(Status.PENDING, atOnce(spare, lookedUp).status());
-        assertEquals(Status.PENDING, await(spare.submit(forwarded, null, Await.COMMIT, ofSeconds(1))).status());
+        assertEquals(
+                Status.PENDING,
+                await(spare.submit(forwarded, null, Await.COMMIT, ofSeconds(1))).status());
     }
 
     private void keepTheSparesIndexBehind() {

@@ -1,6 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.protocol.committee.Peer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -19,6 +18,7 @@ import meridian.client.Answers;
 import meridian.client.Await;
 import meridian.client.Status;
 import meridian.client.Turn;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;

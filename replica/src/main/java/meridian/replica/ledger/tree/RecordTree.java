@@ -259,7 +259,8 @@ public final class RecordTree {
 
     private byte[] settledHashes(int level, int first, int count) {
         byte[] copy = levels.get(level).copyOf(first, count);
-        for (int i = savepoints.size() - 1; i >= settledAt; i--) savepoints.get(i).revertHashes(level, first, copy);
+        for (int i = savepoints.size() - 1; i >= settledAt; i--)
+            savepoints.get(i).revertHashes(level, first, copy);
         return copy;
     }
 
