@@ -91,7 +91,8 @@ final class StateReads {
         if (state == null) return false;
         long certified = anchor == null ? -1 : anchor.commit().height();
         boolean haveStopped = follower.loop().nanoTime() - awaitedNanos >= STOPPED_NANOS;
-        return haveStopped && certified >= read.minHeight() && state.keeps(certified)
+        boolean looksBack = haveStopped && certified >= read.minHeight() && state.keeps(certified);
+        return looksBack
                 ? state.lookBack(certified, () -> tryTake(state, read, lastChance))
                 : tryTake(state, read, lastChance);
     }
