@@ -1,10 +1,11 @@
 package meridian.cli.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
@@ -13,11 +14,14 @@ import meridian.cli.backup.UnchangedFolder;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.node.NodeSettings;
+import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.archive.Archive;
+import meridian.replica.follower.Checkpoint;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
@@ -76,14 +80,23 @@ public final class AuditCommand implements Subcommand {
             var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
             var archive = new Archive(platform, store);
             archive.open(EpochChain.of(genesis, Ed25519.SCHEME));
-            AuditCheckpoint checkpoint = resume == null ? null : new AuditCheckpoint(resume);
-            Optional<Ledger> resumed =
-                    checkpoint == null ? Optional.empty() : checkpoint.load(store.epochs(), ALL_CORES);
-            Ledger ledger = resumed.isPresent() ? resumed.get() : atGenesis(genesis, settings);
-            if (resumed.isPresent()) Terminal.note("Heights 1 to " + ledger.height() + " were audited before");
+            Checkpoint checkpoint = resume == null ? null : new Checkpoint(FileDisk.at(resume));
+            Ledger resumed = checkpoint == null ? null : resumed(checkpoint, store.epochs());
+            Ledger ledger = resumed != null ? resumed : atGenesis(genesis, settings);
+            if (resumed != null) Terminal.note("Heights 1 to " + ledger.height() + " were audited before");
             Terminal.out().println(new AuditRun(store, archive, ledger, ALL_CORES, checkpoint).toTheEnd());
         }
         return 0;
+    }
+
+    private @Nullable Ledger resumed(Checkpoint checkpoint, EpochChain epochs) {
+        try {
+            return checkpoint.load(epochs, ALL_CORES);
+        } catch (MalformedException e) {
+            throw new CommandFailure(
+                    requireNonNull(resume).resolve(Checkpoint.NAME) + " is damaged, or not of this history: "
+                            + e.getMessage() + "; remove it to audit from the genesis");
+        }
     }
 
     private static Ledger atGenesis(Genesis genesis, NodeSettings settings) throws IOException {

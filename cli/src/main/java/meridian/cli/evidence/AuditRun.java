@@ -11,6 +11,7 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.archive.Archive;
 import meridian.replica.audit.Alarm;
 import meridian.replica.audit.Auditor;
+import meridian.replica.follower.Checkpoint;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.RootSchedule;
@@ -30,14 +31,13 @@ final class AuditRun {
     private final Archive archive;
     private final Ledger ledger;
     private final Parallel parallel;
-    private final @Nullable AuditCheckpoint checkpoint;
+    private final @Nullable Checkpoint checkpoint;
     private final Auditor auditor;
     private final Progress progress = new Progress();
     private long savedHeight;
     private long savedNanos = System.nanoTime();
 
-    AuditRun(
-            BlockStore store, Archive archive, Ledger ledger, Parallel parallel, @Nullable AuditCheckpoint checkpoint) {
+    AuditRun(BlockStore store, Archive archive, Ledger ledger, Parallel parallel, @Nullable Checkpoint checkpoint) {
         this.store = store;
         this.archive = archive;
         this.ledger = ledger;

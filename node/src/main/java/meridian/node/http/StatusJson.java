@@ -16,6 +16,7 @@ import meridian.protocol.vote.Commit;
 import meridian.replica.archive.ArchiveStatus;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.seat.OrderingReport;
+import meridian.replica.storage.HeightRange;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -139,5 +140,11 @@ record StatusJson(Genesis genesis) {
         var alarm = seen.audit().alarm();
         json.put("proofs", seen.audit().charges().size()).put("audit_alarm", alarm == null ? null : alarm.describe());
         if (checked != null) json.put("audit_height", checked.height()).put("audit_lag_ms", seen.auditLagMillis());
+        HeightRange unaudited = seen.catchup().unaudited();
+        if (unaudited == null) return;
+        json.putObject("unaudited")
+                .put("first", unaudited.first())
+                .put("last", unaudited.last())
+                .put("obstacle", seen.catchup().auditObstacle());
     }
 }

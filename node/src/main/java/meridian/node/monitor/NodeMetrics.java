@@ -77,6 +77,10 @@ public final class NodeMetrics {
                 "missing.blocks",
                 "Old blocks that are still to be fetched",
                 now -> now.catchup().missingBlocks());
+        gauge(
+                "unaudited.blocks",
+                "Skipped blocks that a watcher has yet to audit",
+                now -> now.catchup().unauditedBlocks());
         for (Role role : Role.values()) {
             metrics.gauge(
                     "role",

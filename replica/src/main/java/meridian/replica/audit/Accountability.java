@@ -46,7 +46,8 @@ import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// The part of every node that holds members to account. It runs a [Witness] on a loop of its own, keeps what that
-/// proves, and acts on it. On a watcher it also runs the [AuditLane]. The public methods may be called from any thread.
+/// proves, and acts on it. A watcher's also checks every batch signature. The public methods may be called from any
+/// thread.
 public final class Accountability implements Part {
     private static final System.Logger LOG = System.getLogger(Accountability.class.getName());
     private static final Duration OFFER_PERIOD = Duration.ofMillis(500);
@@ -81,12 +82,13 @@ public final class Accountability implements Part {
     private final CaseFiles files;
     private final Alarms alarms;
     private final Witness witness;
-    private final AuditLane lane;
+    private final Platform platform;
 
     private volatile List<Charge> charges;
     private volatile @Nullable String halt;
     private volatile EpochChain epochs;
     private volatile Roster roster;
+    private volatile @Nullable Commit checked;
 
     /// Reads the node's proofs from its disk, and calls `around` at once if they halt it.
     public Accountability(
@@ -96,6 +98,7 @@ public final class Accountability implements Part {
             String self,
             WitnessSettings settings,
             Surroundings around) {
+        this.platform = platform;
         this.self = self;
         this.around = around;
         loop = platform.loop("evidence");
@@ -107,7 +110,6 @@ public final class Accountability implements Part {
         // The cheats may have been replaced since, and a fork settled.
         if (!charges.isEmpty() || !forks.isEmpty()) epochs = EpochLog.read(platform.disk(), epochs, platform.random());
         alarms = new Alarms(files);
-        lane = new AuditLane(platform.loop("audit")::post, epochs.domain(), this::faultAt);
         witness = new Witness(
                 loop,
                 platform.network(),
@@ -160,7 +162,23 @@ public final class Accountability implements Part {
             roster = block.roster();
             witness.follow(epochs, Audience.of(self, roster));
         }
-        if (roster.roleOf(self) == Role.WATCHER) lane.executed(block.block(), block.commit());
+        if (roster.roleOf(self) == Role.WATCHER) checked = block.commit();
+    }
+
+    /// On a watcher, checks the batch signatures of certified blocks, on the caller's thread. That comes before they
+    /// are
+    /// executed or stored, so no restart finds a block that is still unchecked.
+    public void inspect(List<StoredBlock> blocks) {
+        Role role = roster.roleOf(self);
+        // A node that joined after the genesis may learn that it is a watcher from one of these blocks.
+        if (role != null && role != Role.WATCHER) return;
+        EpochChain chain = epochs;
+        StoredBlock.checkAll(blocks, platform, stored -> {
+            Faults.ofSignatures(stored.block(), chain.domain())
+                    .ifPresent(fault ->
+                            loop.post(() -> raise(Alarm.of(stored.height(), fault, stored.certificate(), epochs))));
+            return stored;
+        });
     }
 
     public void follow(EpochChain chain) {
@@ -188,25 +206,13 @@ public final class Accountability implements Part {
     }
 
     public AuditReport report() {
-        return new AuditReport(charges, epochs, halt, alarms.current(), lane.checked());
+        return new AuditReport(charges, epochs, halt, alarms.current(), checked);
     }
 
     /// Offered until the bank is barred. Any member orders it, so one honest holder of the proof is enough.
     private void prosecute(Charge charge) {
         if (halt != null) return;
         around.offer(new Act.Conviction(charge.culprit().votingKey(), charge.proof()).toBytes());
-    }
-
-    /// The block may not be in the log yet, so the alarm is raised at once, and its signers are added if they are
-    /// known.
-    private void faultAt(long height, String fault) {
-        loop.post(() -> raise(new Alarm(height, fault, List.of())));
-        loop.after(
-                OFFER_PERIOD,
-                () -> around.withStored(height, stored -> {
-                    StoredBlock block = stored.apply(height);
-                    if (block != null) loop.post(() -> raise(Alarm.of(height, fault, block.certificate(), epochs)));
-                }));
     }
 
     private void raise(Alarm alarm) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param epochs leads from the genesis to their committees, once the node has loaded its state
 /// @param halt why it has halted, if it has
 /// @param alarm the lowest certified height that it found wrong
-/// @param checked on a watcher, the newest result that has passed through the audit lane. Its ledger time gives the lag
+/// @param checked on a watcher, the newest result that it has checked. Its ledger time gives the lag
 public record AuditReport(
         List<Charge> charges,
         EpochChain epochs,

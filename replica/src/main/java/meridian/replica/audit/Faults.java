@@ -5,7 +5,7 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.vote.Commit;
 
-/// What can be wrong with a certified block, in words. The audit lane and the offline audit share them.
+/// What can be wrong with a certified block, in words. A watcher and the offline audit share them.
 final class Faults {
     private Faults() {}
 

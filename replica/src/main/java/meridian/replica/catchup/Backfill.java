@@ -13,13 +13,15 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.follower.Divergence;
+import meridian.replica.follower.ProvenRun;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// Fills the gaps that a state transfer or damage has left in the block log, at a bounded pace, and only while the
-/// node has nothing more urgent to do. On the catch-up loop.
+/// node has nothing more urgent to do. With no gap left, it fetches what a watcher has yet to audit. On the catch-up
+/// loop.
 final class Backfill {
     /// Small pages, so that storing one never holds up the live blocks for long.
     private static final int PAGE_BYTES = 2 << 20;
@@ -30,7 +32,7 @@ final class Backfill {
     private static final int PACE_WITHOUT_A_SEAT = 4;
     private static final int TIMEOUT_PATIENCES = 4;
 
-    private record Request(Peer.Node peer, long first, long last, long nanos) {}
+    private record Request(Peer.Node peer, long first, long last, long nanos, boolean isToAudit) {}
 
     private final Context context;
     private final Loop loop;
@@ -101,12 +103,19 @@ final class Backfill {
         if (asked == null || !answers(from, message.first())) return;
         try {
             MalformedException.require(message.last() <= asked.last(), "these blocks were not asked for");
-            List<StoredBlock> blocks = verifier.toStore(message);
+            ProvenRun run = asked.isToAudit() ? verifier.toExecute(message, false) : null;
+            List<StoredBlock> blocks = run == null ? verifier.toStore(message) : run.blocks();
             request = null;
             if (trickles(asked, message)) failures++;
             pausing = true;
             int bytes = message.sizeBytes();
             pageHeights = Math.clamp((long) PAGE_BYTES * blocks.size() / bytes, FEWEST_HEIGHTS, MOST_HEIGHTS);
+            Runnable done =
+                    () -> loop.after(Math.max(0, asked.nanos() + nanosFor(bytes) - loop.nanoTime()), this::resume);
+            if (run != null) {
+                context.skipped().check(run, done);
+                return;
+            }
             store.loop().post(() -> {
                 // Both sides are certified, so a state transfer has hidden a fork.
                 if (!store.fitsBetweenNeighbours(blocks)) {
@@ -115,7 +124,7 @@ final class Backfill {
                 }
                 store.backfill(blocks);
                 checkSigned();
-                loop.after(Math.max(0, asked.nanos() + nanosFor(bytes) - loop.nanoTime()), this::resume);
+                done.run();
             });
         } catch (MalformedException e) {
             shunned.forLie(from, e);
@@ -160,15 +169,16 @@ final class Backfill {
     private void ask() {
         if (request != null || pausing || !mayRun.getAsBoolean()) return;
         List<HeightRange> gaps = gaps();
-        if (gaps.isEmpty()) return;
+        HeightRange unaudited = gaps.isEmpty() ? context.skipped().wanted() : null;
+        if (gaps.isEmpty() && unaudited == null) return;
         RelayTree tree = context.tree();
         List<Peer.Node> keepers = tree.sourcesFor(context.self(), true).stream()
                 .filter(peer -> tree.mayVote(peer) && !shunned.contains(peer))
                 .toList();
         if (keepers.isEmpty()) return;
-        HeightRange page = pageOf(gaps, failures / keepers.size());
+        HeightRange page = pageOf(unaudited == null ? gaps : List.of(unaudited), failures / keepers.size());
         Peer.Node peer = keepers.get(Math.floorMod(failures, keepers.size()));
-        request = new Request(peer, page.first(), page.last(), loop.nanoTime());
+        request = new Request(peer, page.first(), page.last(), loop.nanoTime(), unaudited != null);
         context.send(peer, new WantBlocks(context.epoch(), page.first(), page.last()));
     }
 

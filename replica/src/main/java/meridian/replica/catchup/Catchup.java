@@ -25,6 +25,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Holdings;
+import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a node's pipeline supplied from its peers, and supplies theirs. Start it after the [Follower]. Any thread may
@@ -111,6 +112,12 @@ public final class Catchup implements Part {
         snapshotServer = new SnapshotServer(context);
         follower.loadOnDemand();
         follower.listen(new PipelineEvents(loop, fetcher));
+        follower.listen(context.skipped());
+    }
+
+    /// Shows `inspector` all fetched blocks before they are executed, on the catch-up loop. Call before [#start].
+    public void inspectWith(Consumer<List<StoredBlock>> inspector) {
+        context.inspectWith(inspector);
     }
 
     @Override
@@ -186,7 +193,9 @@ public final class Catchup implements Part {
                         .mapToLong(gap -> gap.last() - gap.first() + 1)
                         .sum(),
                 keeper.archivedHeight(),
-                keeper.status());
+                keeper.status(),
+                context.skipped().unaudited(),
+                context.skipped().obstacle());
     }
 
     private long shareOf(Peer.Node peer) {

@@ -1,6 +1,7 @@
 package meridian.replica.catchup;
 
 import meridian.replica.archive.ArchiveStatus;
+import meridian.replica.storage.HeightRange;
 import org.jspecify.annotations.Nullable;
 
 /// How far this node is from having everything.
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /// @param source the node that it takes blocks from, if any
 /// @param missingBlocks old blocks that it should keep and has yet to fetch
 /// @param archivedHeight up to here, archives of 2f+1 banks have pledged to keep every block
+/// @param unaudited on a watcher, the heights that a fetched state skipped and that it has yet to audit
+/// @param auditObstacle why it cannot audit them, if it cannot
 public record CatchupStatus(
         boolean current,
         long targetHeight,
@@ -17,7 +20,13 @@ public record CatchupStatus(
         @Nullable Transfer transfer,
         long missingBlocks,
         long archivedHeight,
-        ArchiveStatus storage) {
+        ArchiveStatus storage,
+        @Nullable HeightRange unaudited,
+        @Nullable String auditObstacle) {
+    public long unauditedBlocks() {
+        return unaudited == null ? 0 : unaudited.last() - unaudited.first() + 1;
+    }
+
     /// A state transfer under way.
     public record Transfer(long height, int chunksDone, int chunks, int peers) {}
 }

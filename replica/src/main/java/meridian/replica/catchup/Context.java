@@ -3,6 +3,7 @@ package meridian.replica.catchup;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
@@ -13,9 +14,11 @@ import meridian.protocol.vote.Commit;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.follower.FollowerStatus;
+import meridian.replica.follower.SkippedAudit;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.Anchors;
 import meridian.replica.storage.ChainView;
+import meridian.replica.storage.StoredBlock;
 
 /// What every part of catching up needs to know about its own node. Any loop may use it.
 final class Context {
@@ -23,11 +26,14 @@ final class Context {
 
     private final Platform platform;
     private final Follower follower;
+    private final SkippedAudit skipped;
+    private volatile Consumer<List<StoredBlock>> inspector = _ -> {};
     private volatile RelayTree tree;
 
     Context(Platform platform, Follower follower) {
         this.platform = platform;
         this.follower = follower;
+        this.skipped = new SkippedAudit(platform, follower);
         this.tree = new RelayTree(follower.status().roster());
     }
 
@@ -37,6 +43,18 @@ final class Context {
 
     Follower follower() {
         return follower;
+    }
+
+    SkippedAudit skipped() {
+        return skipped;
+    }
+
+    void inspectWith(Consumer<List<StoredBlock>> check) {
+        inspector = check;
+    }
+
+    void inspect(List<StoredBlock> certified) {
+        inspector.accept(certified);
     }
 
     FollowerSettings settings() {

@@ -28,10 +28,12 @@ final class RunVerifier {
     /// Blocks that this node will execute, which yields their results anew.
     ///
     /// A node that is far behind checks only the certificate that it needs, and keeps no other, since signatures
-    /// would cost it more than execution. A watcher always checks them all.
+    /// would cost it more than execution. A watcher always checks them all, and has the blocks inspected.
     ProvenRun toExecute(Blocks message, boolean farBehind) {
         boolean everyCertificate = !farBehind || context.follower().audits();
-        return new ProvenRun(verify(message, everyCertificate, block -> block), message.anchor(), farBehind);
+        List<StoredBlock> blocks = verify(message, everyCertificate, block -> block);
+        context.inspect(blocks);
+        return new ProvenRun(blocks, message.anchor(), farBehind);
     }
 
     /// Old blocks that this node will store as they are, so their results must be right too.

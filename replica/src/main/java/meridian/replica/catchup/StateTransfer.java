@@ -35,7 +35,7 @@ final class StateTransfer {
     private static final int TIMEOUT_PATIENCES = 4;
     /// Fetching and loading this many accounts takes about as long as replaying one operation.
     private static final int ACCOUNTS_PER_WORK = 6;
-    /// A watcher does not audit the blocks that it skips, so it skips only when it is much further behind.
+    /// A watcher must audit the blocks that it skips later, so it skips only when it is much further behind.
     private static final int WATCHER_RELUCTANCE = 8;
     /// A download that would need more checks than this at its present pace is open to a better offer.
     private static final int CRAWL_CHECKS = 5;
@@ -307,6 +307,7 @@ final class StateTransfer {
         price.fetched(done.height(), Work.of(done.manifest()), loop.nanoTime() - begunNanos, loop.nanoTime());
         download = null;
         progress = null;
+        context.skipped().beforeSkipTo(done.height());
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());
         loadIfQuicker(done.assembler());
     }

@@ -121,6 +121,14 @@ public final class SnapshotStore {
         }
     }
 
+    /// Takes the newest snapshot, if there is one, out of the store, and leaves it in the folder under another name.
+    public void setAsideNewest(String name) {
+        if (complete.isEmpty()) return;
+        folder().rename(nameOf(complete.lastKey()), name);
+        folder().sync();
+        discard(complete.lastKey());
+    }
+
     public void discard(long height) {
         SnapshotFile file = complete.remove(height);
         if (file == null) return;

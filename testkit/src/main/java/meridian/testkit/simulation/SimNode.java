@@ -165,6 +165,10 @@ public final class SimNode extends Host {
         hasOpeningBalances = false;
     }
 
+    public void regainOpeningBalances() {
+        hasOpeningBalances = true;
+    }
+
     /// Kills it and puts back a copy of an image from [Volume#copy], voting key and all.
     public void restore(Volume image) {
         kill();

@@ -1,5 +1,6 @@
 package meridian.cli.evidence;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,10 +12,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
+import meridian.node.platform.FileDisk;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Parameters;
+import meridian.replica.follower.Checkpoint;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
@@ -45,10 +48,10 @@ class AuditRunTest {
         store(payments(1), true);
         store(payments(1500), true);
         assertFalse(bench.ledger().isRooted());
-        var checkpoint = new AuditCheckpoint(folder);
+        var checkpoint = new Checkpoint(FileDisk.at(folder));
 
         String verdict = audit(atGenesis(), checkpoint);
-        Ledger resumed = checkpoint.load(epochs, Parallel.ONE_THREAD).orElseThrow();
+        Ledger resumed = requireNonNull(checkpoint.load(epochs, Parallel.ONE_THREAD));
         assertEquals(2, resumed.height());
         assertEquals(verdict, audit(resumed, checkpoint));
     }
@@ -99,7 +102,7 @@ class AuditRunTest {
         file.write(offset, ByteBuffer.wrap(new byte[] {(byte) (held.get(0) ^ 1)}));
     }
 
-    private String audit(Ledger from, @Nullable AuditCheckpoint checkpoint) {
+    private String audit(Ledger from, @Nullable Checkpoint checkpoint) {
         return new AuditRun(rig.store, rig.archive, from, Parallel.ONE_THREAD, checkpoint).toTheEnd();
     }
 

@@ -1,11 +1,7 @@
-package meridian.cli.evidence;
+package meridian.replica.follower;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import java.nio.file.Path;
-import java.util.Optional;
-import meridian.cli.CommandFailure;
-import meridian.node.platform.FileDisk;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
@@ -19,24 +15,26 @@ import meridian.replica.ledger.Snapshot;
 import meridian.replica.ledger.StateAssembler;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.SnapshotFile;
+import org.jspecify.annotations.Nullable;
 
 /// The state that an audit has reached, as a snapshot in a folder of the auditor's own. A certificate shows that
 /// it is whole and of this ledger. That it was audited rests on who can write to the folder.
-final class AuditCheckpoint {
-    private static final String NAME = "audited";
+public final class Checkpoint {
+    public static final String NAME = "audited";
+
     private static final String DRAFT = "audited.new";
 
-    private final Path folder;
     private final Disk disk;
 
-    AuditCheckpoint(Path folder) {
-        this.folder = folder;
-        this.disk = FileDisk.at(folder);
+    public Checkpoint(Disk disk) {
+        this.disk = disk;
     }
 
-    /// Empty before the first audit.
-    Optional<Ledger> load(EpochChain epochs, Parallel parallel) {
-        if (!disk.list().contains(NAME)) return Optional.empty();
+    /// Null before the first audit.
+    ///
+    /// @throws MalformedException if it is damaged, or not of this history
+    public @Nullable Ledger load(EpochChain epochs, Parallel parallel) {
+        if (!disk.list().contains(NAME)) return null;
         try (Disk.File opened = disk.open(NAME)) {
             SnapshotFile file = SnapshotFile.open(opened);
             Anchor anchor = file.manifest().anchor();
@@ -52,24 +50,42 @@ final class AuditCheckpoint {
                             .filter(bytes -> assembler.accept(i, bytes))
                             .isPresent());
             for (boolean right : isRight) require(right, "a part of it is missing or damaged");
-            return Optional.of(assembler.finish(parallel));
-        } catch (MalformedException e) {
-            throw new CommandFailure(folder.resolve(NAME) + " is damaged, or not of this history: " + e.getMessage()
-                    + "; remove it to audit from the genesis");
+            return assembler.finish(parallel);
         }
     }
 
     /// Replaces the last one in one step.
-    void save(Ledger ledger, Anchor anchor) {
-        try (Snapshot snapshot = ledger.snapshot();
-                SnapshotFile file = SnapshotFile.create(
-                        disk.open(DRAFT),
-                        new FollowMessage.Manifest(
-                                anchor, new Bytes(snapshot.manifest().encoded())))) {
-            for (int i = 0; i < snapshot.manifest().chunkCount(); i++) file.add(i, snapshot.takeChunk(i));
-            file.sync();
+    public void save(Ledger ledger, Anchor anchor) {
+        saveWithin(Long.MAX_VALUE, ledger, anchor);
+    }
+
+    /// The same, unless the state is larger than the room.
+    void saveWithin(long roomBytes, Ledger ledger, Anchor anchor) {
+        try (Snapshot snapshot = ledger.snapshot()) {
+            Manifest manifest = snapshot.manifest();
+            if (manifest.stateBytes() > roomBytes) return;
+            var head = new FollowMessage.Manifest(anchor, new Bytes(manifest.encoded()));
+            try (SnapshotFile file = SnapshotFile.create(disk.open(DRAFT), head)) {
+                for (int i = 0; i < manifest.chunkCount(); i++) file.add(i, snapshot.takeChunk(i));
+                file.sync();
+            }
         }
         disk.rename(DRAFT, NAME);
         disk.sync();
+    }
+
+    /// Unchecked, and 0 if none can be read.
+    long height() {
+        if (!disk.list().contains(NAME)) return 0;
+        try (Disk.File opened = disk.open(NAME)) {
+            return SnapshotFile.open(opened).height();
+        } catch (MalformedException _) {
+            return 0;
+        }
+    }
+
+    void delete() {
+        disk.delete(DRAFT);
+        disk.delete(NAME);
     }
 }
