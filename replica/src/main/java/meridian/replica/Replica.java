@@ -68,6 +68,7 @@ public final class Replica implements Part {
         membership = new Membership(platform, domain, name, config.identity(), new Keys());
         accountability =
                 new Accountability(platform, genesis, config.scheme(), name, config.witness(), new AroundAudit());
+        catchup.inspectWith(accountability::inspect);
         Node founded = genesis.roster().node(name);
         // Ordering hears of everything first, because banks are waiting for it.
         if (founded == null || !founded.isWatcher()) {

@@ -55,6 +55,7 @@ public final class Follower implements Part {
     private final Archive archive;
     private final SnapshotStore snapshots;
     private final Pipeline pipeline;
+    private final Supplier<@Nullable Ledger> atGenesis;
     private final Recovery recovery;
     private final FirstLoad firstLoad;
     private final Departure departure;
@@ -86,10 +87,11 @@ public final class Follower implements Part {
         archive = new Archive(platform, blocks);
         snapshots = new SnapshotStore(platform, head -> Work.of(manifestIn(head)));
         pipeline = new Pipeline(this, new Snapshotter(platform, this), listeners);
-        recovery = new Recovery(platform, this, pipeline, () -> {
+        atGenesis = () -> {
             OpeningBalances balances = opening.get();
             return balances == null ? null : Ledger.open(genesis, scheme, balances, Parallel.of(platform));
-        });
+        };
+        recovery = new Recovery(platform, this, pipeline, atGenesis);
         firstLoad = new FirstLoad(this, () -> recovery.begin(null));
     }
 
@@ -314,6 +316,12 @@ public final class Follower implements Part {
 
     public SnapshotStore snapshots() {
         return snapshots;
+    }
+
+    /// Null if this node lacks the opening balances.
+    @Nullable
+    Ledger openAtGenesis() {
+        return atGenesis.get();
     }
 
     Loop loop() {
