@@ -169,7 +169,7 @@ public final class SkippedAudit implements FollowerListener {
         try {
             MalformedException.require(
                     platform.heapBytes() / HEAP_IN_STATES >= stateBytes,
-                    "a second state needs a heap of " + (HEAP_IN_STATES * stateBytes >> 20) + " MiB");
+                    "a second state needs a heap of " + ((HEAP_IN_STATES * stateBytes) >> 20) + " MiB");
             Ledger state = firstState();
             obstacle = null;
             ledger = state;
