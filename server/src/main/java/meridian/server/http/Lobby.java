@@ -4,15 +4,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import meridian.transport.io.IoThreads;
 
 /// The connections that have not shown a token. Half of the seats are kept by whoever came first, so a flood cannot
-/// drive out a connection that was opened before it. In the other half the oldest makes room, so idle sockets cannot
-/// keep a newcomer out. It is closed only a moment later, in case its request has come and is not yet read.
+/// drive out a connection that was opened before it. In the other half the address with the most seats makes room,
+/// its oldest first. So idle sockets cannot keep a newcomer out, and a flood drives out only its own. One is closed
+/// only a moment later, in case its request has come and is not yet read.
 ///
 /// It stands on the listening channel, where it also counts every open socket. Any thread may call it.
 final class Lobby extends ChannelInboundHandlerAdapter {
@@ -21,7 +20,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     private final int seatsOfAKind;
     private final int maxOpen;
     private final Set<Channel> kept = new HashSet<>();
-    private final SequencedSet<Channel> passing = new LinkedHashSet<>();
+    private final BySource<Channel> passing = new BySource<>();
     private final Set<Channel> leaving = new HashSet<>();
     private int open;
 
@@ -44,9 +43,10 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     }
 
     synchronized void enter(Channel channel) {
-        (kept.size() < seatsOfAKind ? kept : passing).add(channel);
+        if (kept.size() < seatsOfAKind) kept.add(channel);
+        else passing.add(channel, channel.remoteAddress());
         if (passing.size() <= seatsOfAKind) return;
-        Channel oldest = passing.removeFirst();
+        Channel oldest = passing.removeOldestOfLargestSource();
         leaving.add(oldest);
         var _ = oldest.eventLoop().schedule(() -> turnOut(oldest), LAST_CHANCE_MILLIS, TimeUnit.MILLISECONDS);
     }

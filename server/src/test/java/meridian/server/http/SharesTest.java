@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -145,6 +146,21 @@ class SharesTest {
     }
 
     @Test
+    void aFloodFromOneAddressDoesNotDriveOutANewcomerThatHasYetToShowItsToken() throws Exception {
+        serve(0, LONG, LONG, 100);
+        InetAddress elsewhere = InetAddress.ofLiteral("127.0.0.2");
+        var strangers = new ArrayList<Socket>();
+        while (strangers.size() < 30) strangers.add(sendFrom(elsewhere, "G"));
+        Socket newcomer = send("P");
+        while (strangers.size() < 100) strangers.add(sendFrom(elsewhere, "G"));
+
+        for (Socket turnedOut : strangers.subList(25, 75))
+            assertEquals(-1, turnedOut.getInputStream().read());
+        newcomer.getOutputStream().write(head("OST /pay", "good", 0).getBytes(UTF_8));
+        assertEquals(200, status(newcomer));
+    }
+
+    @Test
     void aPartyThatLeaksConnectionsLeavesTheOthersTheirs() throws Exception {
         serve(0, LONG, LONG, Long.MAX_VALUE);
         int leaked = 0;
@@ -179,7 +195,12 @@ class SharesTest {
     }
 
     private Socket send(String text) throws IOException {
+        return sendFrom(InetAddress.getLoopbackAddress(), text);
+    }
+
+    private Socket sendFrom(InetAddress source, String text) throws IOException {
         Socket socket = resources.add(new Socket());
+        socket.bind(new InetSocketAddress(source, 0));
         socket.setReceiveBufferSize(4096);
         socket.setSoTimeout(30_000);
         socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), address.port()));
