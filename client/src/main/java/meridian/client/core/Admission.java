@@ -23,7 +23,7 @@ final class Admission {
 
     private final GatewayStore store;
     private final Outbox outbox;
-    private final Untold untold;
+    private final Callers callers;
     private final Submission submission;
     private final @Nullable Denial denial;
     private final byte[] packed;
@@ -36,7 +36,7 @@ final class Admission {
             GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
         this.store = store;
         this.outbox = outbox;
-        this.untold = callers.untold();
+        this.callers = callers;
         this.submission = submission;
         this.denial = denial;
         packed = submission.operations();
@@ -122,7 +122,7 @@ final class Admission {
     /// Takes `count` operations from the cursor on, and leaves it at the last of them.
     private void admitNew(int count, int bytes) {
         if (denial == null) {
-            outbox.makeRoom(count, bytes, untold);
+            outbox.makeRoom(count, bytes, callers);
             submission.enqueued();
         }
         for (int left = count; ; cursor.next(), position++) {
@@ -166,7 +166,9 @@ final class Admission {
     }
 
     private void tell(Outcome outcome, long height, int index) {
-        submission.certify(position, outcome, height, index, !untold.take(height, index), Basis.COMMIT);
+        var due = new FirstAnswers.Due(submission, position, outcome, height, index, Basis.COMMIT);
+        if (callers.untold().take(height, index)) callers.firstAnswers().tell(due);
+        else due.tell(true);
     }
 
     /// A plain cancel gets the outcome of whatever holds its id, and any other kind gets that of a cancel. But a cancel

@@ -18,6 +18,7 @@ final class Callers {
     private final Loop loop;
     private final Supplier<String> whyUnanswered;
     private final Untold untold = new Untold();
+    private final FirstAnswers firstAnswers;
     private final Wishes wishes;
     private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
@@ -29,12 +30,17 @@ final class Callers {
     /// @param whyUnanswered the reason to give those whose time runs out
     Callers(Loop loop, Supplier<String> whyUnanswered) {
         this.loop = loop;
+        firstAnswers = new FirstAnswers(loop, this);
         wishes = new Wishes(loop::nanoTime);
         this.whyUnanswered = whyUnanswered;
     }
 
     Untold untold() {
         return untold;
+    }
+
+    FirstAnswers firstAnswers() {
+        return firstAnswers;
     }
 
     Wishes wishes() {

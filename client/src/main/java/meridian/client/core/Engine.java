@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.concurrent.CompletableFuture;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         balances = new Balances(loop, certificates, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven, early);
         rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
+        tenure.writes().callers().firstAnswers().lookWith(this::isStillWriter);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
     }
@@ -295,6 +297,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private void rosterChanged(Roster roster) {
         listener.rosterChanged(roster);
         nodes.update(roster, certificates.epochs().current());
+    }
+
+    private CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {
+        if (!fitness.hasQuorum()) return CompletableFuture.completedFuture(false);
+        return floor.confirm(deadlineNanos)
+                .thenCompose(height -> reads.head(height, deadlineNanos))
+                .thenApply(head -> head.proof().state().head().opening().equals(tenure.opening()));
     }
 
     private void readHead() {

@@ -143,14 +143,14 @@ final class Outbox {
     }
 
     /// Sees to it that the next operations share a batch.
-    void makeRoom(int count, int bytes, Untold untold) {
+    void makeRoom(int count, int bytes, Callers callers) {
         Parcel last = queued.peekLast();
         boolean fits = last != null
                 && last.count() + count <= settings.maxBatchOperations()
                 && last.sizeBytes() + bytes <= Limits.BATCH_BYTES;
         if (fits) return;
         queued.add(new Parcel(bytes, loop.nanoTime()));
-        queued.getLast().begunIn(untold);
+        queued.getLast().begunFor(callers);
     }
 
     /// Adds an operation whose id is new, after [#makeRoom].

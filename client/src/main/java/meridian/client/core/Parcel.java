@@ -64,7 +64,7 @@ final class Parcel {
     /// The slots whose outcomes a caller has been told, until [Untold] keeps that.
     private final BitSet told = new BitSet();
 
-    private @Nullable Untold eras;
+    private @Nullable Callers gateway;
     private long era;
 
     Parcel(int expectedBytes, long begunNanos) {
@@ -72,9 +72,9 @@ final class Parcel {
         this.begunNanos = begunNanos;
     }
 
-    void begunIn(Untold untold) {
-        eras = untold;
-        era = untold.era();
+    void begunFor(Callers callers) {
+        gateway = callers;
+        era = callers.untold().era();
     }
 
     long begunNanos() {
@@ -240,14 +240,16 @@ final class Parcel {
         if (submission.isAnswered(position)) return;
         boolean replayed = told.get(slot) || !(isOriginal || isOnlyTeller());
         int index = proven.result().firstIndex() + slot;
-        submission.certify(
-                position, proven.outcomes().get(slot), proven.result().height(), index, replayed, basis);
+        var due = new FirstAnswers.Due(
+                submission, position, proven.outcomes().get(slot), proven.result().height(), index, basis);
+        if (replayed || isOriginal || gateway == null) due.tell(replayed);
+        else gateway.firstAnswers().tell(due);
         told.set(slot);
     }
 
     /// See [Untold#era].
     private boolean isOnlyTeller() {
-        return eras == null || eras.era() == era;
+        return gateway == null || gateway.untold().era() == era;
     }
 
     private void hand(List<Run> answered, Basis basis, Callers callers) {

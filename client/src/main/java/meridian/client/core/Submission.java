@@ -44,6 +44,7 @@ final class Submission implements Answers {
 
     private @Nullable String openReason;
     private boolean isGuest;
+    private boolean isProlonged;
     private boolean isForwarded;
     private boolean mayBeSigned;
 
@@ -122,7 +123,12 @@ final class Submission implements Answers {
     /// When it is answered `pending` here. The writer ends one that was forwarded, so that an outcome which it calls
     /// new finds the caller still waiting.
     long expiryNanos() {
-        return isForwarded ? deadlineNanos + FORWARDING_NANOS : deadlineNanos;
+        return (isForwarded || isProlonged) ? deadlineNanos + FORWARDING_NANOS : deadlineNanos;
+    }
+
+    /// An outcome of it is known, and waits for a round trip.
+    void prolong() {
+        isProlonged = true;
     }
 
     boolean isForwarded() {

@@ -70,6 +70,7 @@ final class Writes {
         turns = new Turns();
         held.clear();
         callers.untold().forget();
+        callers.firstAnswers().lifeEnded();
     }
 
     void tick() {

@@ -185,6 +185,21 @@ class UnknownFateTest {
                 await(spare.submit(forwarded, null, Await.COMMIT, ofSeconds(1))).status());
     }
 
+    @Test
+    void aWriterThatHasJustBeenCutOffDoesNotCallNewWhatItsSpareHasGiven() {
+        consortium.runFor(ofSeconds(1));
+        Operation late = transfer();
+        var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
+        assertEquals(Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
+        slow.end();
+        consortium.runFor(ofSeconds(1));
+        consortium.network().isolate(List.of(writer));
+        assertTrue(send(spare, late).isApplied());
+
+        Answer again = await(writer.submit(late, null, ofMillis(1)));
+        assertTrue(again.isApplied() && again.replayed(), again::toString);
+    }
+
     private void keepTheSparesIndexBehind() {
         consortium.runFor(ofSeconds(1));
         consortium
