@@ -33,6 +33,17 @@ class TransferCsvTest {
     }
 
     @Test
+    void aFirstRowThatEndsBeforeItsLinkIsTakenForCut() {
+        byte[] cut = ("id,from,to,amount,linked\n" + ID + ",B01-1,B02-1,500.00").getBytes(UTF_8);
+        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+
+        var refusal = assertThrows(
+                MalformedException.class,
+                () -> TransferCsv.read("pay.csv", new ByteArrayInputStream(cut), spellings, false));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("looks cut off"));
+    }
+
+    @Test
     void everyFieldOfATransferOverHttpIsAColumn() throws IOException {
         assertEquals(
                 new Order(ID, "B01-1", "B02-1", "5.00", 1700L, "beef", true),

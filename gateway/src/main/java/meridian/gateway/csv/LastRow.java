@@ -56,6 +56,8 @@ final class LastRow {
     @Nullable
     String oddity(boolean isQuoted) {
         if (earlierRows > 0 && width < narrowest) return "it has fewer cells than every other row";
+        boolean lacksATerm = header.names().stream().skip(width).anyMatch(DEFAULTING::contains);
+        if (earlierRows == 0 && lacksATerm) return "it has fewer cells than the header";
         if (isQuoted || width > header.namedWidth()) return null;
         String name = header.names().get(width - 1);
         String longer = "its last cell, " + Cells.quote(cell) + ", could be part of a longer one";
