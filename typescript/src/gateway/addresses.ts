@@ -21,10 +21,11 @@ export class Addresses {
     this.#urls = urls.map((url) => url.replace(/\/$/, ""));
   }
 
-  /** The first value that `serves`, or else the last at all. With none, it throws the last failure. */
+  /** The first value that `serves`, or else the first that `suffices` or the last at all. With none, it throws the last failure. */
   async call<T>(
     attempt: (url: string, unwanted: AbortSignal) => Promise<T>,
     serves: (value: T) => boolean,
+    suffices: (value: T) => boolean = () => false,
   ): Promise<T> {
     const over = new AbortController();
     const underWay = new Map<number, Promise<Ending<T>>>();
@@ -50,6 +51,7 @@ export class Addresses {
           return ending.value;
         }
         if ("failure" in ending) this.#failedAt.set(ending.position, performance.now());
+        if (best && "value" in best && suffices(best.value)) continue;
         if ("value" in ending || best === undefined || "failure" in best) best = ending;
       }
     } finally {

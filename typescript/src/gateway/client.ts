@@ -85,13 +85,13 @@ export class GatewayError extends Error {
 }
 
 type Query = Record<string, string>;
-type Reply = { status: number; text: string };
+type Reply = { status: number; text: string; stale: boolean };
 
 const reasonSchema = z.object({ reason: z.string().nullish() });
 
 /** A gateway that is cut off still answers the ids that it knows. The other one would share only an overload. */
-function serves({ status, text }: Reply): boolean {
-  if (status >= 500) return false;
+function serves({ status, text, stale }: Reply): boolean {
+  if (status >= 500 || stale) return false;
   if (status !== 202 && !text.startsWith("[")) return true;
   const outcomes = z.array(reasonSchema).safeParse([parseJson(text)].flat()).data ?? [];
   return !outcomes.some(({ reason }) => UNSERVED.has(reason ?? ""));
@@ -279,12 +279,16 @@ export class Gateway {
 
   /** `paying` are the ids that the call may pay. */
   async #call(method: string, path: string, query: Query, body?: unknown, paying: string[] = []): Promise<unknown> {
-    const reply = await this.#addresses.call(async (url, signal) => {
-      for (const id of paying) this.#attempts.begin(id);
-      const got = await this.#fetch(`${url}/v1/${path}`, method, query, body, signal);
-      for (const id of unsentAmong(paying, got)) this.#attempts.refused(id);
-      return got;
-    }, serves);
+    const reply = await this.#addresses.call(
+      async (url, signal) => {
+        for (const id of paying) this.#attempts.begin(id);
+        const got = await this.#fetch(`${url}/v1/${path}`, method, query, body, signal);
+        for (const id of unsentAmong(paying, got)) this.#attempts.refused(id);
+        return got;
+      },
+      serves,
+      ({ status, stale }) => stale && status < 500,
+    );
     const answer = parseJson(reply.text);
     this.#told(asOfSchema.safeParse(answer).data?.as_of ?? 0n);
     const failure = failureSchema.safeParse(answer).data;
@@ -309,7 +313,7 @@ export class Gateway {
         redirect: "error",
         signal: over.signal,
       });
-      return { status: response.status, text: await response.text() };
+      return { status: response.status, text: await response.text(), stale: response.headers.has("meridian-stale") };
     } finally {
       clearTimeout(timer);
     }

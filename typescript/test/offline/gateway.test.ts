@@ -166,3 +166,17 @@ test("a call at a frozen gateway ends by a timer that the client itself holds", 
   assert.equal(signals[0]?.aborted, true);
   await assert.rejects(call, { name: "TimeoutError" });
 });
+
+test("a stale read is taken only if the other gateway has no better", async (t) => {
+  const gateway = gatewaySaying(t, [], { url: ["http://a.invalid", "http://b.invalid"] });
+  const asked: string[] = [];
+  t.mock.method(globalThis, "fetch", async (url: string) => {
+    asked.push(new URL(url).host);
+    if (asked.length === 2) return new Response(`{"error": "starting", "message": ""}`, { status: 503 });
+    const headers: Record<string, string> = url.includes("a.invalid") ? { "meridian-stale": "true" } : {};
+    return new Response(`{"proof": ${vector("valid/balance-held.json")}}`, { headers });
+  });
+
+  for (let read = 0; read < 3; read++) await gateway.balance("B001-1");
+  assert.deepEqual(asked.map((host) => host[0]).join(""), "ababb");
+});

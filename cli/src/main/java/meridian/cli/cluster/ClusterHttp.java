@@ -62,13 +62,18 @@ public final class ClusterHttp implements AutoCloseable {
     /// @throws Unanswered if there was none
     /// @throws CommandFailure with the server's reason, if it answered with an error
     public byte[] exchange(Entry target, HttpRequest.Builder request) throws InterruptedException {
+        return fetch(target, request).body();
+    }
+
+    /// Like [#exchange], with the headers.
+    public HttpResponse<byte[]> fetch(Entry target, HttpRequest.Builder request) throws InterruptedException {
         // A request's own timeout ends with the headers, and a host can lose power in the middle of a body.
         HttpRequest built = request.build();
         var coming = client.sendAsync(built, BodyHandlers.ofByteArray());
         try {
             long patience = built.timeout().orElseThrow().plus(BODY_TIMEOUT).toMillis();
             HttpResponse<byte[]> answer = coming.get(patience, TimeUnit.MILLISECONDS);
-            if (answer.statusCode() == 200) return answer.body();
+            if (answer.statusCode() == 200) return answer;
             throw failure(target, answer.statusCode(), answer.body());
         } catch (TimeoutException e) {
             throw new Unanswered(target, new HttpTimeoutException("the answer did not end"));

@@ -20,6 +20,7 @@ import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
+import meridian.gateway.api.Api;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.json.Json;
@@ -146,20 +147,26 @@ public final class BankGateway {
                 ? path
                 : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor + "&own_floor=" + ownFloor;
         return addresses
-                .call(gateway -> read(gateway, atFloor), _ -> true, _ -> true)
+                .call(gateway -> read(gateway, atFloor), found -> !found.isStale, _ -> true)
                 .value()
+                .body
                 .get();
     }
 
+    private record Found(Supplier<byte[]> body, boolean isStale) {}
+
     /// That there is no such thing is an answer too, so the other gateway's trouble must not hide it.
-    private Supplier<byte[]> read(Entry gateway, String path) throws InterruptedException {
+    private Found read(Entry gateway, String path) throws InterruptedException {
         try {
-            byte[] body = http.exchange(gateway, ClusterHttp.request(gateway, path, SLACK));
-            return () -> body;
+            var answer = http.fetch(gateway, ClusterHttp.request(gateway, path, SLACK));
+            return new Found(
+                    answer::body, answer.headers().firstValue(Api.STALE_HEADER).isPresent());
         } catch (ClusterHttp.Absent absent) {
-            return () -> {
-                throw absent;
-            };
+            return new Found(
+                    () -> {
+                        throw absent;
+                    },
+                    false);
         }
     }
 

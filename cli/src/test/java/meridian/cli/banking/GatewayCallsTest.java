@@ -22,6 +22,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.payment.BankGateway;
 import meridian.client.Status;
+import meridian.gateway.api.Api;
 import meridian.protocol.json.Json;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +122,22 @@ class GatewayCallsTest {
                 "the report",
                 assertTimeoutPreemptively(
                         Duration.ofMinutes(1), () -> read.into(body -> new String(body.readAllBytes(), UTF_8))));
+    }
+
+    @Test
+    void aStaleReadIsTakenOnlyIfTheOtherGatewayHasNoBetter() throws Exception {
+        server.createContext("/gateway-1", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add(Api.STALE_HEADER, "true");
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"height\": 7}".getBytes(UTF_8));
+            }
+        });
+        answers.addAll(List.of("503 {}", "200 {'height': 9}"));
+        var gateway = new BankGateway(cluster, http, "B01");
+
+        assertEquals(7, gateway.balance("B01-1", 7, true, false).path("height").asLong());
+        assertEquals(9, gateway.balance("B01-1", 7, true, false).path("height").asLong());
     }
 
     private Status sendAsB01(String... scripted) throws InterruptedException {

@@ -1,10 +1,10 @@
 package meridian.client.core;
 
-import java.util.concurrent.CompletableFuture;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;

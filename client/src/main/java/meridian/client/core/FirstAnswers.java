@@ -70,7 +70,8 @@ final class FirstAnswers {
                 .apply(now + Math.clamp(leftNanos, SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS))
                 .whenComplete((isWriter, _) -> {
                     if (life != lifeBefore) return;
-                    boolean isFirst = isWriter != null && isWriter && callers.untold().era() == eraBefore;
+                    boolean isFirst =
+                            isWriter != null && isWriter && callers.untold().era() == eraBefore;
                     all.forEach(due -> due.tell(!isFirst));
                     all.stream().map(Due::submission).distinct().forEach(callers::update);
                 });

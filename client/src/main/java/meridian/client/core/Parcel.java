@@ -241,7 +241,12 @@ final class Parcel {
         boolean replayed = told.get(slot) || !(isOriginal || isOnlyTeller());
         int index = proven.result().firstIndex() + slot;
         var due = new FirstAnswers.Due(
-                submission, position, proven.outcomes().get(slot), proven.result().height(), index, basis);
+                submission,
+                position,
+                proven.outcomes().get(slot),
+                proven.result().height(),
+                index,
+                basis);
         if (replayed || isOriginal || gateway == null) due.tell(replayed);
         else gateway.firstAnswers().tell(due);
         told.set(slot);

@@ -31,6 +31,8 @@ public final class Api {
         CompletionStage<Response> serve(Call call);
     }
 
+    public static final String STALE_HEADER = "meridian-stale";
+
     /// A receipt or a proof takes many times the memory of the request for it.
     private static final int WEIGHT_OF_PROOFS = 16;
 
@@ -115,7 +117,7 @@ public final class Api {
             if (parameters.contains("timeout_ms")) {
                 head.limitTime(new Request.TimeLimit(Call.timeoutOf(head, isRead), () -> hung(caller, isRead)));
             }
-            Handler handler = request -> run(endpoint, new Call(caller, request));
+            Handler handler = request -> markedIfStale(new Call(caller, request), endpoint);
             if (isCostly) handler = Handler.costly(handler);
             return isLogged ? Audit.logging(caller.name(), handler) : handler;
         });
@@ -154,6 +156,15 @@ public final class Api {
 
     private static HttpError starting() {
         return new HttpError(503, "starting", "the gateway is starting");
+    }
+
+    /// A read at the caller's own floor succeeds at a gateway that is cut off too, so its caller must be told to look
+    /// for a better one.
+    private static CompletionStage<Response> markedIfStale(Call call, Endpoint endpoint) {
+        boolean isStale = call.request().queryFlag("own_floor")
+                && !call.gateway().status().quorum();
+        CompletionStage<Response> answer = run(endpoint, call);
+        return isStale ? answer.thenApply(response -> response.withHeader(STALE_HEADER, "true")) : answer;
     }
 
     private static CompletionStage<Response> run(Endpoint endpoint, Call call) {

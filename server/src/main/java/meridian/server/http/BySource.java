@@ -31,8 +31,9 @@ final class BySource<T> {
 
     private final Map<String, Source> byName = new HashMap<>();
     private final Map<T, Source> byMember = new HashMap<>();
-    private final TreeSet<Source> largestFirst = new TreeSet<>(
-            Comparator.<Source>comparingInt(source -> -source.members.size()).thenComparingLong(source -> source.number));
+    private final TreeSet<Source> largestFirst =
+            new TreeSet<>(Comparator.<Source>comparingInt(source -> -source.members.size())
+                    .thenComparingLong(source -> source.number));
     private long sourcesSeen;
 
     int size() {

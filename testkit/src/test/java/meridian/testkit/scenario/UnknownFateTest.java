@@ -190,7 +190,8 @@ class UnknownFateTest {
         consortium.runFor(ofSeconds(1));
         Operation late = transfer();
         var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
-        assertEquals(Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
+        assertEquals(
+                Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
         slow.end();
         consortium.runFor(ofSeconds(1));
         consortium.network().isolate(List.of(writer));
