@@ -28,10 +28,13 @@ public final class Endpoint implements Network {
         this.identity = identity;
     }
 
-    /// Starts to connect to every other process.
+    /// Starts to connect to every other process, once the caller has got here, which may be after a wait for its disk.
     public void listen(Receiver messages) {
-        receiver = messages;
-        network.connections().join(this);
+        process.machine().scheduler().whenUnblocked(() -> {
+            if (closed) return;
+            receiver = messages;
+            network.connections().join(this);
+        });
     }
 
     public Receiver receiver() {

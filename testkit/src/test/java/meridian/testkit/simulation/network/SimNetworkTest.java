@@ -42,6 +42,22 @@ class SimNetworkTest {
         assertEquals(List.of(1L, 2L, 3L, 4L, 5L, 6L), heard);
     }
 
+    @Test
+    void aProcessHearsNothingBeforeWhatItPostedWhileItWasStarting() {
+        Endpoint sender = endpoint("sender");
+        Endpoint slow = endpoint("slow");
+        var order = new ArrayList<String>();
+        scheduler.after(ofMillis(100), () -> sender.listen((_, _) -> {}));
+        sender.process.loop("ordering").every(ofMillis(100), () -> sender.send(slow.identity, beat(1)));
+
+        scheduler.block(ofSeconds(2).toNanos());
+        slow.process.loop("storage").post(() -> order.add("opened"));
+        slow.listen((_, _) -> order.add("heard"));
+        runUntil(ofSeconds(4));
+
+        assertEquals(List.of("opened", "heard"), order.subList(0, 2));
+    }
+
     private Endpoint endpoint(String name) {
         var process = new SimProcess(new Machine(name, 0, scheduler, dice.fork()), _ -> {});
         return network.endpoint(process, new Peer.Node(name));
