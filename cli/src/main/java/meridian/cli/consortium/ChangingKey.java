@@ -3,6 +3,7 @@ package meridian.cli.consortium;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
@@ -24,6 +25,11 @@ record ChangingKey(Path file) {
     /// A full disk could make an earlier release leave an empty one, of which the ledger cannot have heard.
     boolean hasNext() throws IOException {
         return Files.exists(sibling(".next")) && Files.size(sibling(".next")) > 0;
+    }
+
+    /// Forgets the new key if it is this one, so that no later rotation puts it in force again.
+    void abandon(PublicKey revoked) throws IOException {
+        if (hasNext() && next().key().equals(revoked)) DurableFiles.delete(sibling(".next"));
     }
 
     void adopt() throws IOException {

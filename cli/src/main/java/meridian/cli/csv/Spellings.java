@@ -85,7 +85,11 @@ public final class Spellings {
     /// Negative if there is no such bank.
     public int bankIndex(String name) {
         Integer exact = bankIndexes.get(name);
-        return exact != null ? exact : bankIndexes.getOrDefault(name.toUpperCase(Locale.ROOT), -1);
+        if (exact != null) return exact;
+        List<String> alike = banks.stream().filter(name::equalsIgnoreCase).toList();
+        if (alike.size() > 1)
+            throw new IllegalArgumentException("'" + name + "' could be " + String.join(" or ", alike));
+        return bankIndexes.getOrDefault(name.toUpperCase(Locale.ROOT), -1);
     }
 
     public List<String> banks() {

@@ -89,9 +89,18 @@ class ProposalFileTest {
         SignedDescription elm = described("Elm", "FIRBDEFFXXX");
         SignedDescription founder = described("Fir", "FIRBDEFF", Role.CORE);
         Roster roster = found(founder).roster();
-        Review.requireOwnBic(fir.bank(), roster);
-        assertRefused("that of Fir", () -> Review.requireOwnBic(elm.bank(), roster));
+        Review.requireOwnNames(fir.bank(), roster);
+        assertRefused("that of Fir", () -> Review.requireOwnNames(elm.bank(), roster));
         assertThrows(MalformedException.class, () -> found(founder, elm));
+    }
+
+    @Test
+    void aNewBankTakesOverNoSpellingThatNamesAnother() {
+        Roster roster = found(described("Fir", "FIRBDEFF", Role.CORE)).roster();
+        BankDescription branch = described("Elm", "FIRBDEFF123").bank();
+        BankDescription namesake = described("FIR", "ELMBDEFF").bank();
+        assertRefused("that of Fir", () -> Review.requireOwnNames(branch, roster));
+        assertRefused("differs from Fir only in case", () -> Review.requireOwnNames(namesake, roster));
     }
 
     private static Genesis found(SignedDescription... banks) {

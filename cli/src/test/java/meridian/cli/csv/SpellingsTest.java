@@ -12,6 +12,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SpellingsTest {
     private static final Spellings EUROS = new Spellings("EUR", 2, List.of("B01"));
 
+    @Test
+    void aSpellingThatFitsTwoBanksNamesNeither() {
+        var twins = new Spellings("EUR", 2, List.of("ALDER", "Alder"));
+        assertEquals(1, twins.account("Alder-1").bank());
+        var refusal = assertThrows(IllegalArgumentException.class, () -> twins.account("alder-1"));
+        assertEquals("'alder' could be ALDER or Alder", refusal.getMessage());
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         1250                 | 125000

@@ -201,6 +201,20 @@ class RunAgainTest {
     }
 
     @Test
+    void aRotationDoesNotBringBackAKeyThatWasRevokedAfterAnInterruptedOne() throws Exception {
+        Path file = dir.resolve("banks/B01/gateway.key");
+        byte[] old = Files.readAllBytes(file);
+        run("bank rotate-key gateway --keep-old --bank B01");
+        PublicKey leaked = roster().requireBank("B01").gatewayKeys().getLast();
+        DurableFiles.copy(file, file.resolveSibling("gateway.key.next"));
+        Files.write(file, old);
+
+        run("bank revoke-key " + leaked + " --bank B01");
+        run("bank rotate-key gateway --bank B01");
+        assertFalse(roster().requireBank("B01").gatewayKeys().contains(leaked));
+    }
+
+    @Test
     void aNodeThatHasRunIsNotProposedAgainWithItsFirstKeys() throws Exception {
         String propose = "propose add-node watcher-old=127.0.0.1:" + (basePort + 42) + " --bank B01 --out ";
         run(propose + dir.resolve("once.json"));
