@@ -7,8 +7,8 @@ import meridian.transport.loop.SocketLoop;
 import meridian.transport.loop.SocketThread;
 import meridian.transport.network.NetworkThreads;
 
-/// Puts a process's gateways in groups. Those of a group share a thread, and the connections that payments take, so a
-/// node gets one packet from them all and sends them one. Thread-safe.
+/// Puts a process's gateways in groups. Those of a group share the connections that payments take, so a node gets one
+/// packet from several and sends them one. Each has its own thread, since its disk may hang. Thread-safe.
 final class Groups implements AutoCloseable {
     /// With more, the first to sign would wait too long for the last.
     private static final int GATEWAYS_PER_GROUP = 8;
@@ -31,7 +31,7 @@ final class Groups implements AutoCloseable {
     }
 
     private Group addGroup() {
-        var thread = new SocketThread("gateways-" + groups.size());
+        var thread = new SocketThread("gateways-" + groups.size(), true);
         groups.add(new Group(thread, threads.withUrgentLanesOn(thread)));
         return groups.getLast();
     }

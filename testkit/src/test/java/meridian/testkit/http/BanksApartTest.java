@@ -64,7 +64,7 @@ class BanksApartTest {
     }
 
     @Test
-    void callsEndWhileTheirGatewaysThreadHangs() throws Exception {
+    void callsEndWhileTheirGatewaysThreadHangsAndOtherBanksPay() throws Exception {
         var hangs = new CompletableFuture<Boolean>();
         var released = new CompletableFuture<Boolean>();
         try {
@@ -80,6 +80,8 @@ class BanksApartTest {
                     503,
                     ledger.asBank("B01", "/v1/accounts/B01-2?timeout_ms=100", null)
                             .status());
+            String others = transfer(randomUUID(), "B02-4", "B02-5", "1.00");
+            assertEquals("applied", ledger.asBank("B02", "/v1/transfers?timeout_ms=60000", others).field("status"));
         } finally {
             released.complete(true);
         }

@@ -19,10 +19,17 @@ public final class SocketThread implements AutoCloseable {
     private final IoThreads owner;
     private final EventLoop thread;
     private final List<SocketLoop> loops = new CopyOnWriteArrayList<>();
+    private final boolean keepsLoopsApart;
     private boolean reviewing;
     private long reviewedNanos = System.nanoTime();
 
     public SocketThread(String name) {
+        this(name, false);
+    }
+
+    /// @param keepsLoopsApart only a lone loop runs on it, so that one which hangs holds up no other
+    public SocketThread(String name, boolean keepsLoopsApart) {
+        this.keepsLoopsApart = keepsLoopsApart;
         owner = new IoThreads(name, 1);
         thread = owner.next();
     }
@@ -35,7 +42,9 @@ public final class SocketThread implements AutoCloseable {
     public synchronized SocketLoop newLoop(String name, Consumer<Throwable> onFailure) {
         var loop = new SocketLoop(name, thread, onFailure);
         loops.add(loop);
-        if (!reviewing && loops.size() > 1) {
+        if (keepsLoopsApart) {
+            if (loops.size() > 1) loops.forEach(each -> each.setAway(true));
+        } else if (!reviewing && loops.size() > 1) {
             reviewing = true;
             long nanos = REVIEW_INTERVAL.toNanos();
             var _ = thread.scheduleWithFixedDelay(this::review, nanos, nanos, TimeUnit.NANOSECONDS);
