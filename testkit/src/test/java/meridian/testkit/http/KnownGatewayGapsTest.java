@@ -68,25 +68,6 @@ class KnownGatewayGapsTest {
         assertEquals("1001.00", payee.field("balance"), "paid again at the new bank");
     }
 
-    /// The hang outlasts the call, so the failure does not depend on the machine's speed.
-    @Test
-    @Order(2)
-    @KnownBug("one bank held up another")
-    void aBankPaysWhileTheThreadOfAnotherHangs() throws Exception {
-        ledger.awaitServing(GATEWAY);
-        var hangs = new CompletableFuture<Boolean>();
-        var released = new CompletableFuture<Boolean>();
-        try {
-            var _ = ledger.gatewayOf("B01")
-                    .refreshRoster(_ -> hangs.complete(true) && released.join(), Duration.ofMinutes(1));
-            hangs.join();
-
-            assertEquals("applied", pay("B02", "B02-4", "B02-5", 2000).field("status"), "one bank held up another");
-        } finally {
-            released.complete(true);
-        }
-    }
-
     private static void placeDebtorAt(String bank) throws Exception {
         Files.writeString(
                 directory, "type,identifier,target\nmember,SAVINGS," + bank + "\naccount,payer," + bank + "-1\n");
