@@ -32,9 +32,10 @@ class TransferCsvTest {
         assertEquals("B01", read.bankToAsk(1));
     }
 
-    @Test
-    void aFirstRowThatEndsBeforeItsLinkIsTakenForCut() {
-        byte[] cut = ("id,from,to,amount,linked\n" + ID + ",B01-1,B02-1,500.00").getBytes(UTF_8);
+    @ParameterizedTest
+    @CsvSource({"linked", "deadline_ms", "reference"})
+    void aFirstRowThatEndsBeforeOneOfItsTermsIsTakenForCut(String term) {
+        byte[] cut = ("id,from,to,amount," + term + "\n" + ID + ",B01-1,B02-1,500.00").getBytes(UTF_8);
         var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
 
         var refusal = assertThrows(

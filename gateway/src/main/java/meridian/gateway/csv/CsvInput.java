@@ -112,6 +112,7 @@ public final class CsvInput {
         Columns.Sum summed = columns.sum();
         var last = new LastRow(header, summed);
         var points = new Points(header.isCommaSeparated());
+        var splits = new SplitAmounts(header, summed);
         boolean hasThreeDecimals = summed != null && summed.decimals() == 3;
         boolean endsInData = false;
         try (CSVParser parser = CSVParser.parse(lines, header.format())) {
@@ -127,11 +128,13 @@ public final class CsvInput {
                 rows.accept(row);
                 if (summed != null) addToSum(row, summed);
                 if (summed != null && hasThreeDecimals) points.see(row, row.text(summed.column()));
+                splits.see(row, cells);
                 last.see(cells);
                 endsInData = true;
             }
         }
         points.requireClear();
+        splits.requireClear();
         if (!endsInData || text.endsWithLineEnd()) return;
         rowNumber--;
         String oddity = last.oddity(text.endsWithQuote());
