@@ -1,5 +1,7 @@
 package meridian.cli.banking;
 
+import java.util.Set;
+import meridian.client.Status;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
                 + " never to apply.")
 public final class CancelCommand implements Subcommand {
     private static final String NOT_SETTLED = ": the id is not settled; try again";
+    private static final Set<String> ON_ACCOUNTS =
+            Set.of(Kind.OPEN.label(), Kind.FREEZE.label(), Kind.UNFREEZE.label(), Kind.CLOSE.label());
 
     @Mixin
     ClusterOption dir = new ClusterOption();
@@ -71,12 +75,18 @@ public final class CancelCommand implements Subcommand {
                 .println(
                         answer.describe() + ": id " + id + ", height " + answer.height() + ", index " + answer.index());
         if (answer.isApplied()) throw new CommandFailure("too late: it has been applied" + adviceFrom(gateway, id));
+        if (answer.status() == Status.DECLINED && ON_ACCOUNTS.contains(kindOf(gateway, id))) {
+            throw new CommandFailure("too late: if its command named other accounts, those went ahead;"
+                    + " repeat it with the same --id to see their outcomes");
+        }
+    }
+
+    private static String kindOf(BankGateway gateway, UUID id) throws InterruptedException {
+        return Json.parse(gateway.get("/v1/transfers/" + id)).path("kind").asString("");
     }
 
     private static String adviceFrom(BankGateway gateway, UUID id) throws InterruptedException {
-        String kind =
-                Json.parse(gateway.get("/v1/transfers/" + id)).path("kind").asString("");
-        return kind.equals(Kind.HOLD.label())
+        return kindOf(gateway, id).equals(Kind.HOLD.label())
                 ? ". It placed a hold, which a cancel does not release; 'hold show' tells what became of it"
                 : "";
     }
