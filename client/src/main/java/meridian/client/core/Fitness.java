@@ -87,6 +87,10 @@ final class Fitness {
                 && loop.nanoTime() - lookedNanos - LAST_LOOK_NANOS < certificates.ageNanos();
     }
 
+    boolean hasLookedSinceLastCertificate() {
+        return loop.nanoTime() - lookedNanos <= certificates.ageNanos();
+    }
+
     /// Whether it was frozen until a moment ago, so that what it knows may be old.
     boolean hasJustWoken() {
         return running() - wokenNanos < LOOKING_NANOS;

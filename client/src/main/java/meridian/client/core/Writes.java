@@ -234,8 +234,9 @@ final class Writes {
 
     /// While the ledger runs, another gateway can take over and pay sooner than this one notices that it is cut off.
     private boolean hasCurrentNews(long calledNanos) {
-        boolean mayHaveRival = callers.untold().hasTwin() && fitness.hasQuorum();
-        return mayHaveRival ? fitness.hasLookedSince(calledNanos) : fitness.hasLookedFor(calledNanos);
+        if (!callers.untold().hasTwin()) return fitness.hasLookedFor(calledNanos);
+        if (fitness.hasQuorum()) return fitness.hasLookedSince(calledNanos);
+        return fitness.hasLookedFor(calledNanos) && fitness.hasLookedSinceLastCertificate();
     }
 
     private @Nullable Denial denial() {

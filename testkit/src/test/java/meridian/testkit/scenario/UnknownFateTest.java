@@ -68,6 +68,22 @@ class UnknownFateTest {
     }
 
     @Test
+    void aWriterThatMissedATakeoverJustBeforeAnOutageKnowsNoFate() {
+        consortium.runFor(ofSeconds(1));
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(writer)
+                        && (sent.carries(ClientMessage.Reply.class) || sent.carries(ClientMessage.Executed.class)));
+        bank.switchTo(spare);
+        Operation paid = transfer();
+        assertTrue(send(spare, paid).isApplied());
+        consortium.runFor(ofMillis(400));
+        loseQuorum();
+
+        assertEquals(Status.UNKNOWN, atOnce(writer, paid).status());
+    }
+
+    @Test
     void aWriterThatHearsTheRemainingMembersRefusesAndSoDoesItsSpare() {
         consortium.runFor(ofSeconds(1));
         loseQuorum();
