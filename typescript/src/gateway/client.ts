@@ -289,6 +289,8 @@ export class Gateway {
       serves,
       ({ status, stale }) => stale && status < 500,
     );
+    if (reply.status >= 400 && !reply.text.trimStart().startsWith("{"))
+      throw new GatewayError(`http_${reply.status}`, "the answer is not a gateway's, and may be a proxy's");
     const answer = parseJson(reply.text);
     this.#told(asOfSchema.safeParse(answer).data?.as_of ?? 0n);
     const failure = failureSchema.safeParse(answer).data;

@@ -180,3 +180,9 @@ test("a stale read is taken only if the other gateway has no better", async (t) 
   for (let read = 0; read < 3; read++) await gateway.balance("B001-1");
   assert.deepEqual(asked.map((host) => host[0]).join(""), "ababb");
 });
+
+test("a proxy's error page is an error to retry, and not a false proof", async (t) => {
+  const gateway = gatewaySaying(t, []);
+  t.mock.method(globalThis, "fetch", async () => new Response("<html>Bad Gateway</html>", { status: 502 }));
+  await assert.rejects(gateway.send([transfer]), { name: "GatewayError", code: "http_502" });
+});

@@ -1,12 +1,11 @@
 package meridian.cli.banking;
 
-import java.util.Set;
-import meridian.client.Status;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
@@ -18,6 +17,7 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.Spellings;
 import meridian.cli.payment.BankGateway;
 import meridian.client.Answer;
+import meridian.client.Status;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Kind;
 import picocli.CommandLine.Command;

@@ -1,6 +1,7 @@
 package meridian.gateway.api;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -117,8 +118,9 @@ final class Outcomes {
         var receipt = new CompletableFuture<@Nullable Receipt>();
         if (!answers.status(position).isCertified()) receipt.complete(null);
         else {
+            Duration timeout = Collections.min(List.of(RECEIPT_TIMEOUT, call.writeTimeout()));
             var _ = call.gateway()
-                    .receiptAt(answers.height(position), answers.index(position), RECEIPT_TIMEOUT)
+                    .receiptAt(answers.height(position), answers.index(position), timeout)
                     .whenComplete((found, _) -> receipt.complete(found));
         }
         return receipt;

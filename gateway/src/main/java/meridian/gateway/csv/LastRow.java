@@ -56,7 +56,8 @@ final class LastRow {
     @Nullable
     String oddity(boolean isQuoted) {
         if (earlierRows > 0 && width < narrowest) return "it has fewer cells than every other row";
-        boolean lacksATerm = header.names().stream().skip(width).anyMatch(name -> !name.isEmpty() && !name.startsWith("#"));
+        boolean lacksATerm =
+                header.names().stream().skip(width).anyMatch(name -> !name.isEmpty() && !name.startsWith("#"));
         if (earlierRows == 0 && lacksATerm) return "it has fewer cells than the header";
         if (isQuoted || width > header.namedWidth()) return null;
         String name = header.names().get(width - 1);

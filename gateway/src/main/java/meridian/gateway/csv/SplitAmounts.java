@@ -20,7 +20,9 @@ final class SplitAmounts {
     private @Nullable MalformedException doubt;
 
     SplitAmounts(Header header, Columns.@Nullable Sum sum) {
-        column = (sum == null || !header.isCommaSeparated()) ? -1 : header.names().indexOf(sum.column());
+        column = (sum == null || !header.isCommaSeparated())
+                ? -1
+                : header.names().indexOf(sum.column());
     }
 
     void see(CsvInput.Row row, CSVRecord cells) {
@@ -29,7 +31,9 @@ final class SplitAmounts {
         String amount = Cells.trim(cells.get(column));
         String joined = column + 1 < cells.size() ? amount + "," + cells.get(column + 1) : "";
         boolean isThousands = THOUSANDS.matcher(joined).matches();
-        if (!isThousands && (!DECIMALS.matcher(joined).matches() || WITH_DECIMALS.matcher(amount).matches())) {
+        if (!isThousands
+                && (!DECIMALS.matcher(joined).matches()
+                        || WITH_DECIMALS.matcher(amount).matches())) {
             hasClearRow = true;
             return;
         }

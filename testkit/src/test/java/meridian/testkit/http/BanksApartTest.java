@@ -81,7 +81,10 @@ class BanksApartTest {
                     ledger.asBank("B01", "/v1/accounts/B01-2?timeout_ms=100", null)
                             .status());
             String others = transfer(randomUUID(), "B02-4", "B02-5", "1.00");
-            assertEquals("applied", ledger.asBank("B02", "/v1/transfers?timeout_ms=60000", others).field("status"));
+            assertEquals(
+                    "applied",
+                    ledger.asBank("B02", "/v1/transfers?timeout_ms=60000", others)
+                            .field("status"));
         } finally {
             released.complete(true);
         }

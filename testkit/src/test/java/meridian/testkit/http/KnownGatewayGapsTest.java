@@ -12,9 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import meridian.testkit.KnownBug;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
