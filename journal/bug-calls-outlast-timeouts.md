@@ -13,3 +13,17 @@
 **Cost:** a timer for each call, and up to 32 fetches in place of four while nodes are slow. A declined operation is in no feed, so by its position it is 404 if no node gives its receipt within those 2 s. By its id it gets the whole timeout.
 
 **Wrong turns:** asking the feed first would have lost the receipts of declined operations. A stalled write is not 503, which elsewhere means that nothing was sent.
+
+## The 500s under load
+
+A model-run check of a record of requests got HTTP 500 with no hung disk. In two runs that made 41 and 11 of them, most came from a gateway that was rebuilding its index on starved cores.
+Samples showed its threads waiting for a core for about 70% of the time, and never blocked.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Every message from a node had a place in the loop's one queue, so timeouts and the status waited behind a backlog of up to 5 s | At most 64 messages stand in that queue | `WaitingCallsTest` |
+| After the whole process was paused, the socket's thread could look before the loop had run | A call is ended only if two looks, 500 ms apart, find the loop stalled | `HeldByRequestsTest` |
+
+A thread that gets no core at all for 2 s still gives a 500, which says truly that the outcome is unknown.
+
+Receipts of a write now end by its timeout too. The TypeScript client's own timeout never fired after a garbage collection, since only `AbortSignal.any` referred to it. It now holds a timer.

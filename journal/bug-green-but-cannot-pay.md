@@ -15,3 +15,8 @@ It does not take the bank back while its index hangs. A spare is green only if i
 **Cost.** None measured.
 
 **Not chosen.** Replying "stalled" to the spare. That counts only while a caller waits there, and the refusals came at once.
+
+## A spare of a bank that is stuck
+
+A later model-run test used up a bank's share of the log. The writer was `chain_stuck`, and its spare stayed green because it heard a writer. It is now red once the writer has replied "stalled" for 4 s
+while the ledger goes on. That alone would leave a load balancer with two red gateways when only the writer is at fault, so the spare then takes over without a caller. `BankCannotPayTest` has both cases.

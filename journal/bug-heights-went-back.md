@@ -17,5 +17,4 @@ so a lying gateway still cannot stall other banks.
 
 **Not chosen.** Falling back on f+1 members' reports when there is no quorum. The only signers among them may be liars.
 
-**Left.** Without a quorum, nothing can be proven at a height that has only an early certificate. And a member whose last final block has no COMMIT certificate proves nothing at all, since it has one state and
-has dropped that block's undo. Only a standby or a watcher can then answer. `OwnFloorTest` has a known failure for each.
+**Left.** Without a quorum, nothing can be proven at a height that has only an early certificate: see [reads in an outage](bug-reads-in-an-outage.md).

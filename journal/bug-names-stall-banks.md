@@ -18,4 +18,6 @@
 
 A flood of connections without a token can still delay a new connection that has one. Until its first request has been read, the two are the same to the server: behind a load balancer they even have one address. Whatever order it takes them in, the new one waits behind some of the flood. A connection that has shown its token is not among them.
 
+A flood could also drive such a connection out of the lobby before it had spoken. The address with the most seats now makes room, so that takes a flood from its own address. `SharesTest` shows it.
+
 **An independent check** found the argument on floods sound only for one shared listener. One for each bank would do better.

@@ -23,8 +23,28 @@ The TypeScript client also stayed with a cut-off gateway for a partly paid array
 **Not chosen.** `pending` for a gateway that cannot know: it says that the write was taken, and the caller could never give it up. Letting a spare refuse on f+1 members' word:
 the id may still lie in their pools, signed by a writer that has since died.
 
-**What no design can do.** A copy that is still in a socket or at the other gateway can apply after a refusal, since the refusing gateway has never seen it and the caller must be free to
-send a refused id again. Without a quorum nothing can be proven either, so f liars among the members that a writer hears can hide a takeover from it, as can the first second of a cut.
-A lookup does not carry an operation's fields, so a cut-off spare cannot turn one into the outcome of a resend, and says `unknown`.
+## Three more ways
 
-**An independent check** found it sound that a gateway with no quorum cannot prove an id unused, but not that a false `refused` is unavoidable: it could say `unknown` in the first second of a cut too.
+**Found by** the seed search (`faults`, seed 294 of f0724cb2), by reading, and by a model-run check of a record of requests.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A spare passed on `refused` for an id, took over, and signed an earlier call's copy of it | The writer had refused that copy too. But the earlier call also held an open id, so its answer waited, and the spare never heard | The writer answers a spare's call as soon as it turns any of it away. The open ids are `pending` |
+| An overloaded writer, cut off for under 1.2 s, refused what its spare had paid | It took recent messages for proof that nobody had taken over, and a takeover needs 100 ms | Beside a twin, `refused` needs a look since the call. Otherwise it says `unknown` |
+| A writer that had missed a takeover refused its payment in the outage that followed | A look from 1.5 s before the last certificate counted | Beside a twin, the look must be later than that certificate |
+
+A cut-off spare also said `unknown` to a cancel or an `await=commit` of an id that it had answered, and forgot its lookups. It now gives the outcome, or `pending` if it cannot compare the fields.
+
+**Test.** `TrueAnswersTest` and `UnknownFateTest` have a scenario for each. The simulator now fails any refusal of an id that was on the ledger before the call, and any `unknown` of an operation whose outcome
+that gateway has given. `chaos` no longer excuses the refusal of a cancelled id. Both still allow an attempt at the other gateway to apply after a refusal, which the next section explains.
+
+**Cost.** A bank with two gateways mostly gets `unknown` for an overload, with the same HTTP code and the same rule for giving up.
+
+**Not chosen.** Holding each refusal for a look. In an overload that takes longer than a refusal may.
+
+## What no design can do
+
+A copy that is still in a socket or at the other gateway can apply after a refusal, since the refusing gateway has never seen it and the caller must be free to send a refused id again.
+Without a quorum nothing can be proven either, so the members that a writer hears may lie about a takeover, or lack its certificate.
+
+**An independent check** found it sound that a gateway with no quorum cannot prove an id unused.

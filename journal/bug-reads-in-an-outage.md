@@ -1,0 +1,22 @@
+# What was certified could not be read without a quorum
+
+**Found by** model-run checks of a record of requests.
+
+**How it showed.** Reads with `own_floor` got 503 in an outage: always if only members were left and the ledger had been busy, and at every node once fewer than f+1 members were up.
+
+**Cause.** A member has one state, and its last final block had no COMMIT certificate. And a node that could not tell whether it was up to date answered nothing, though the caller had said which height would do.
+
+**Fix.** A member keeps the undo of a final block until that is certified, for up to 32 blocks. When certificates stop for 250 ms it proves from the last certified state.
+A node that has been up to date since its start answers any read whose least height it has. A gateway's own looks for news still go only to nodes that are up to date.
+
+**Test.** `OwnFloorTest`, and `SpeculationTest` for the kept states.
+
+**Cost.** Undo for the blocks that a member has not speculated on. Not measured. None is kept at a peak or across a block with an act, so there only a follower can answer.
+
+**Wrong at first.** A block can replace the tree of held amounts, so a kept state's savepoint is counted for each tree.
+
+**A stale answer.** Such a read also succeeds at a gateway that is cut off with one node, and the TypeScript client stayed there while its spare was well. The answer now has the header `meridian-stale`, and
+our clients then try the other gateway. `gateway.test.ts` and `GatewayCallsTest` show it.
+
+**Left.** A read at a height that has only an early certificate. The states are now there to prove it from, but receipts and balance proofs rest on a COMMIT certificate, in their format and in every verifier.
+It was not attempted. `OwnFloorTest` has a known failure.
