@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /// A record's *position* counts bytes from the start of the log and never changes. After each sync the
 /// log notes how far it is synced. What fails its checksum beyond that mark is a torn tail, and is
 /// dropped on opening; what fails below it is damage, and is reported to whoever reads it. The mark
-/// itself becomes durable with the next sync, so only damage to the very last synced group that
-/// coincides with a power loss can pass for a torn tail.
+/// itself becomes durable with the next sync, so after a power loss damage to the very last synced group
+/// would pass for a torn tail. A log of votes therefore writes each record twice, and repairs that.
 public final class RecordLog implements AutoCloseable {
     public static final int MAX_RECORD_BYTES = 64 << 20;
 
@@ -39,6 +39,7 @@ public final class RecordLog implements AutoCloseable {
     private final int segmentBytes;
     private final RandomGenerator random;
     private final SpareSegments spares;
+    private final boolean isMirrored;
     private final NavigableSet<Long> bases = new TreeSet<>();
     private final ByteBuffer unwritten = ByteBuffer.allocate(BUFFER_BYTES);
     private Segment current;
@@ -51,8 +52,8 @@ public final class RecordLog implements AutoCloseable {
         return new RecordLog(disk, segmentBytes, random, null);
     }
 
-    /// Opens a log with quick syncs: it reuses dropped segments, and has `background` (another loop)
-    /// zero-fill new ones. An append never waits for that.
+    /// Opens a log of votes. Its segments are mirrored and its syncs quick: it reuses dropped segments, and has
+    /// `background` (another loop) zero-fill new ones. An append never waits for that.
     public static RecordLog open(Disk disk, int segmentBytes, RandomGenerator random, Executor background) {
         return new RecordLog(disk, segmentBytes, random, background);
     }
@@ -61,7 +62,8 @@ public final class RecordLog implements AutoCloseable {
         this.disk = disk;
         this.segmentBytes = segmentBytes;
         this.random = random;
-        this.spares = new SpareSegments(disk, Segment.HEADER_BYTES + segmentBytes, background);
+        this.spares = new SpareSegments(disk, Segment.mirroredFileBytes(segmentBytes), background);
+        this.isMirrored = background != null;
         for (String name : disk.list()) {
             if (SEGMENT_NAME.matcher(name).matches()) bases.add(HexFormat.fromHexDigitsToLong(name, 0, 16));
         }
@@ -82,7 +84,7 @@ public final class RecordLog implements AutoCloseable {
         long position = last.readMark();
         long limit = last.limit();
         if (position < 0) return limit + 1;
-        for (byte[] record; (record = last.read(position, limit)) != null; ) position = after(position, record);
+        for (byte[] record; (record = last.readOrRepair(position, limit)) != null; ) position = after(position, record);
         last.sync();
         return position;
     }
@@ -230,7 +232,7 @@ public final class RecordLog implements AutoCloseable {
 
     private Segment createSegment() {
         String spare = spares.take();
-        Segment segment = Segment.format(disk.open(spare), end, random.nextLong());
+        Segment segment = Segment.format(disk.open(spare), end, random.nextLong(), isMirrored);
         disk.rename(spare, nameOf(end));
         disk.sync();
         bases.add(end);

@@ -1,6 +1,7 @@
 package meridian.replica.storage;
 
 import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import meridian.replica.port.Disk;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +10,18 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Every checksum covers the segment's random salt, so neither what a recycled file held before nor
 /// bytes that a hostile peer placed inside a record can pass for a record.
+///
+/// A *mirrored* segment has its records twice: each stripe of them is followed by a copy, which is read only to repair
+/// the first.
 final class Segment implements AutoCloseable {
     static final int FRAME_BYTES = 2 * Integer.BYTES;
     static final int HEADER_BYTES = 4096;
 
-    private static final int MAGIC_AND_VERSION = 0x4d4c4701;
+    private static final int PLAIN = 0x4d4c4701;
+    private static final int MIRRORED = 0x4d4c4702;
+    /// Larger than a sector or a flash page, so that one that fails has only one of the copies.
+    private static final int STRIPE_BYTES = 32 << 10;
+
     private static final int SECTOR_BYTES = 512;
     private static final int NO_MARK = -1;
 
@@ -21,21 +29,27 @@ final class Segment implements AutoCloseable {
     private final long base;
     private final long salt;
     private final boolean recognised;
+    private final boolean isMirrored;
     private int nextMarkSlot;
 
-    private Segment(Disk.File file, long base, long salt, boolean recognised) {
+    private Segment(Disk.File file, long base, long salt, int magicAndVersion) {
         this.file = file;
         this.base = base;
         this.salt = salt;
-        this.recognised = recognised;
+        this.isMirrored = magicAndVersion == MIRRORED;
+        this.recognised = isMirrored || magicAndVersion == PLAIN;
+    }
+
+    /// The size of a mirrored segment with this many bytes of records.
+    static int mirroredFileBytes(int recordBytes) {
+        return HEADER_BYTES + 2 * STRIPE_BYTES * Math.ceilDiv(recordBytes, STRIPE_BYTES);
     }
 
     /// Turns a new or recycled file into a synced, empty segment whose first record will be at `base`.
-    static Segment format(Disk.File file, long base, long salt) {
-        file.write(
-                0,
-                ByteBuffer.allocate(12).putInt(MAGIC_AND_VERSION).putLong(salt).flip());
-        var segment = new Segment(file, base, salt, true);
+    static Segment format(Disk.File file, long base, long salt, boolean isMirrored) {
+        int kind = isMirrored ? MIRRORED : PLAIN;
+        file.write(0, ByteBuffer.allocate(12).putInt(kind).putLong(salt).flip());
+        var segment = new Segment(file, base, salt, kind);
         segment.writeMark(base);
         segment.writeMark(base);
         file.sync();
@@ -46,7 +60,7 @@ final class Segment implements AutoCloseable {
     static Segment load(Disk.File file, long base) {
         var header = ByteBuffer.allocate(12);
         file.read(0, header);
-        return new Segment(file, base, header.getLong(4), header.getInt(0) == MAGIC_AND_VERSION);
+        return new Segment(file, base, header.getLong(4), header.getInt(0));
     }
 
     long base() {
@@ -89,24 +103,45 @@ final class Segment implements AutoCloseable {
     }
 
     void write(long position, ByteBuffer bytes) {
-        file.write(offsetOf(position), bytes);
+        inPieces(position, bytes, 0, file::write);
+        if (isMirrored) inPieces(position, bytes, STRIPE_BYTES, file::write);
     }
 
     /// The record at `position`, or null unless an intact one lies there and ends by `limit`.
     byte @Nullable [] read(long position, long limit) {
-        ByteBuffer frame = frameAt(position, limit);
+        return read(position, limit, 0);
+    }
+
+    /// The same, but if only the copy is intact it is written again, which the caller must sync.
+    byte @Nullable [] readOrRepair(long position, long limit) {
+        byte[] record = read(position, limit);
+        if (record != null || !isMirrored) return record;
+        record = read(position, limit, STRIPE_BYTES);
+        if (record == null) return null;
+        var framed = ByteBuffer.allocate(FRAME_BYTES + record.length);
+        frame(position, record, framed);
+        inPieces(position, framed.put(record).flip(), 0, file::write);
+        return record;
+    }
+
+    private byte @Nullable [] read(long position, long limit, int shift) {
+        ByteBuffer frame = frameAt(position, limit, shift);
         if (frame == null) return null;
         int length = frame.getInt(0);
         var record = new byte[length];
-        file.read(offsetOf(position) + FRAME_BYTES, ByteBuffer.wrap(record));
+        inPieces(position + FRAME_BYTES, ByteBuffer.wrap(record), shift, file::read);
         return frame.getInt(4) == checksum(position, record, length) ? record : null;
     }
 
     /// The length and checksum at `position`, or null unless such a record could end by `limit`.
     @Nullable
     ByteBuffer frameAt(long position, long limit) {
+        return frameAt(position, limit, 0);
+    }
+
+    private @Nullable ByteBuffer frameAt(long position, long limit, int shift) {
         var frame = ByteBuffer.allocate(FRAME_BYTES);
-        file.read(offsetOf(position), frame);
+        inPieces(position, frame, shift, file::read);
         int length = frame.getInt(0);
         boolean fits = length > 0 && length <= RecordLog.MAX_RECORD_BYTES && position + FRAME_BYTES + length <= limit;
         return recognised && fits ? frame : null;
@@ -114,7 +149,9 @@ final class Segment implements AutoCloseable {
 
     /// The position that corresponds to the end of the file.
     long limit() {
-        return base + Math.max(0, file.size() - HEADER_BYTES);
+        long bytes = Math.max(0, file.size() - HEADER_BYTES);
+        if (!isMirrored) return base + bytes;
+        return base + bytes / (2 * STRIPE_BYTES) * STRIPE_BYTES + Math.min(bytes % (2 * STRIPE_BYTES), STRIPE_BYTES);
     }
 
     void sync() {
@@ -126,8 +163,16 @@ final class Segment implements AutoCloseable {
         file.close();
     }
 
-    private long offsetOf(long position) {
-        return HEADER_BYTES + position - base;
+    /// Reads or writes the bytes from a position on, and leaves the buffer's own position as it is.
+    private void inPieces(long position, ByteBuffer bytes, int shift, BiConsumer<Long, ByteBuffer> transfer) {
+        for (int done = 0; done < bytes.remaining(); ) {
+            long at = position - base + done;
+            int left = bytes.remaining() - done;
+            int length = isMirrored ? (int) Math.min(left, STRIPE_BYTES - at % STRIPE_BYTES) : left;
+            long copiesBefore = isMirrored ? at - at % STRIPE_BYTES : 0;
+            transfer.accept(HEADER_BYTES + at + copiesBefore + shift, bytes.slice(bytes.position() + done, length));
+            done += length;
+        }
     }
 
     private int checksum(long position, byte[] record, int length) {

@@ -14,10 +14,11 @@ import java.util.List;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.storage.DamagedLogException;
 import meridian.replica.storage.RecordLog;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.machine.Dice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordLogTest {
     private static final int SEGMENT_BYTES = 500;
@@ -78,15 +79,27 @@ class RecordLogTest {
         }
     }
 
-    @Test
-    @KnownBug("nothing was thrown")
-    void damageToTheLastVoteIsNoTornTailEvenAfterAPowerLoss() {
-        RecordLog log = RecordLog.open(volume.disk(), SEGMENT_BYTES, dice, _ -> {});
-        log.append(dice.bytes(20));
+    @ParameterizedTest
+    @ValueSource(ints = {20, 70_000})
+    void damageToTheLastVoteIsNoTornTailEvenAfterAPowerLoss(int blockBytes) throws DamagedLogException {
+        RecordLog log = RecordLog.open(volume.disk(), 1 << 20, dice, _ -> {});
+        List<Bytes> group = List.of(new Bytes(dice.bytes(blockBytes)), new Bytes(dice.bytes(20)));
+        group.forEach(record -> log.append(record.array()));
         log.sync();
         volume.loseAllUnsynced();
-        flip(volume, segments().getFirst(), FIRST_RECORD_OFFSET + 10);
-        assertThrows(DamagedLogException.class, () -> replay(open(volume)));
+        String name = segments().getFirst();
+        long size = volume.disk().open(name).size();
+        for (int offset = FIRST_RECORD_OFFSET; offset < size; offset += 1 + offset % 4096 / 64 * 97) {
+            Volume flipped = volume.copy();
+            flip(flipped, name, offset);
+            Volume wiped = volume.copy();
+            wiped.disk().open(name).write(offset - offset % 4096, ByteBuffer.allocate(4096));
+            for (Volume damaged : List.of(flipped, wiped)) {
+                assertEquals(group, replay(open(damaged)), "at " + offset);
+                damaged.loseAllUnsynced();
+                assertEquals(group, replay(open(damaged)), "after a second start");
+            }
+        }
     }
 
     @Test
