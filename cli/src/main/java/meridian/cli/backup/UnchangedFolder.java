@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import meridian.cli.CommandFailure;
 import meridian.node.platform.FileDisk;
+import meridian.protocol.crypto.Hash;
 import meridian.replica.port.Disk;
 import meridian.transport.process.DurableFiles;
 import org.apache.commons.io.file.PathUtils;
@@ -34,6 +36,16 @@ public final class UnchangedFolder implements AutoCloseable {
         this.scratch = Files.createTempDirectory("meridian-reading");
         this.changes = FileDisk.at(scratch);
         files.forEach(file -> untouched.add(Path.of(file)));
+    }
+
+    /// Whether it is a backup of this ledger that has all the files that it lists.
+    public boolean isWholeBackupOf(Hash ledger) throws IOException {
+        try {
+            Backup.open(root, ledger);
+            return true;
+        } catch (CommandFailure _) {
+            return false;
+        }
     }
 
     /// With all that a backup of the folder would have.

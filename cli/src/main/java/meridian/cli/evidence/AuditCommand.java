@@ -84,7 +84,8 @@ public final class AuditCommand implements Subcommand {
             Ledger resumed = checkpoint == null ? null : resumed(checkpoint, store.epochs());
             Ledger ledger = resumed != null ? resumed : atGenesis(genesis, settings);
             if (resumed != null) Terminal.note("Heights 1 to " + ledger.height() + " were audited before");
-            Terminal.out().println(new AuditRun(store, archive, ledger, ALL_CORES, checkpoint).toTheEnd());
+            var run = new AuditRun(store, archive, ledger, ALL_CORES, checkpoint);
+            Terminal.out().println(run.toTheEnd(files.isWholeBackupOf(genesis.hash())));
         }
         return 0;
     }

@@ -49,8 +49,9 @@ final class AuditRun {
 
     /// Says what is sound. Blocks above the last certificate are replayed too, but anyone could have made those.
     ///
+    /// @param isWholeBackup whether a list shows that no file is lost
     /// @throws CommandFailure at the first height that is wrong or cannot be read
-    String toTheEnd() {
+    String toTheEnd(boolean isWholeBackup) {
         List<HeightRange> ranges = store.holdings().ranges();
         if (ranges.isEmpty()) throw new CommandFailure("the data folder holds no blocks");
         long last = ranges.getLast().last();
@@ -74,8 +75,8 @@ final class AuditRun {
                         ledger.batchCount(),
                         ledger.commit().stateRoot());
         auditTo(last);
-        if (store.log().hasLostBlocksAbove(last)) {
-            throw new CommandFailure("height " + (last + 1) + " is damaged, so the audit ends there");
+        if (store.log().hasLostBlocksAbove(last) || (store.log().lacksNewestFile() && !isWholeBackup)) {
+            throw new CommandFailure("height " + (last + 1) + " is damaged or lost, so the audit ends there");
         }
         if (sound == 0) throw new CommandFailure("no stored certificate vouches for the newest heights");
         if (sound < last) Terminal.note("No stored certificate vouches for the heights above " + sound);

@@ -33,6 +33,7 @@ public final class BlockLog implements BlockReader {
     private final long endAtOpening;
     private long damageCount;
     private long highestLost;
+    private boolean lacksNewestFile;
     private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
@@ -135,6 +136,12 @@ public final class BlockLog implements BlockReader {
     /// Whether damage has taken blocks above this height, so that the log's end is not where it was written to.
     public synchronized boolean hasLostBlocksAbove(long height) {
         return highestLost > height;
+    }
+
+    /// Whether the log had gone on in a file that was not there when it opened. That is no damage in a copy that was
+    /// made while it grew.
+    public synchronized boolean lacksNewestFile() {
+        return lacksNewestFile;
     }
 
     /// About how many bytes these heights take, counted no further than `enough`.
@@ -270,8 +277,10 @@ public final class BlockLog implements BlockReader {
         List<Extent> known = index.extentsBefore(Shelf.LIVE, Long.MAX_VALUE);
         try {
             log.replay(known.isEmpty() ? log.start() : known.getLast().endPosition(), (_, _) -> {});
-        } catch (DamagedLogException _) {
+        } catch (DamagedLogException e) {
             long last = known.isEmpty() ? 0 : known.getLast().lastHeight();
+            lacksNewestFile = log.isLostSuccessor(e);
+            if (lacksNewestFile) return;
             if (highestLost <= last) {
                 LOG.log(ERROR, "the blocks after {0,number,#} are damaged on disk", last);
                 damageCount++;

@@ -109,6 +109,11 @@ public final class RecordLog implements AutoCloseable {
         return Collections.unmodifiableNavigableSet(bases);
     }
 
+    /// Whether all that is wrong there is that a whole segment names a successor which is gone.
+    boolean isLostSuccessor(DamagedLogException damage) {
+        return damage.resumePosition() == damage.position() + 1 && !bases.contains(damage.position());
+    }
+
     /// Whether one segment has all the bytes between these positions.
     boolean isInOneSegment(long from, long to) {
         return from >= start() && to <= requireNonNullElse(bases.higher(from), end);

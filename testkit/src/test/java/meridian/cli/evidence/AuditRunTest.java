@@ -103,7 +103,7 @@ class AuditRunTest {
     }
 
     private String audit(Ledger from, @Nullable Checkpoint checkpoint) {
-        return new AuditRun(rig.store, rig.archive, from, Parallel.ONE_THREAD, checkpoint).toTheEnd();
+        return new AuditRun(rig.store, rig.archive, from, Parallel.ONE_THREAD, checkpoint).toTheEnd(false);
     }
 
     private Ledger atGenesis() {

@@ -39,7 +39,10 @@ class SealedCommandsTest {
         String whole = audit().succeeded();
         Path earlier = dir.resolve("earlier");
         DurableFiles.copy(data, earlier);
-        for (Path file : filesIn(earlier.resolve("blocks")).stream().skip(3).toList()) Files.delete(file);
+        keepThreeLogFiles(earlier);
+        audit("--data", earlier).failedWith("height 61 is damaged or lost");
+        // Like a backup during which the node began its next file.
+        earlier = backUp(earlier);
         assertFalse(whole.equals(
                 audit("--data", earlier, "--resume", dir.resolve("audits")).succeeded()));
 
@@ -70,6 +73,23 @@ class SealedCommandsTest {
         Files.write(segment, bytes);
         Launcher.run("node", "check-backup", "core-1", backup, "--dir", cluster.dir())
                 .failedWith("is not sound");
+    }
+
+    private static void keepThreeLogFiles(Path folder) throws IOException {
+        for (String part : List.of("block-index", "snapshots")) {
+            for (Path file : filesIn(folder.resolve(part))) Files.delete(file);
+        }
+        for (Path file : filesIn(folder.resolve("blocks")).stream().skip(3).toList()) Files.delete(file);
+    }
+
+    private Path backUp(Path folder) throws Exception {
+        Path backup = dir.resolve("earlier-backup");
+        Path aside = Files.move(data, dir.resolve("aside"));
+        Files.move(folder, data);
+        Launcher.run("node", "backup", "core-1", backup, "--dir", cluster.dir()).succeeded();
+        Files.move(data, folder);
+        Files.move(aside, data);
+        return backup;
     }
 
     private Launcher.Result audit(Object... more) throws IOException, InterruptedException {
