@@ -9,7 +9,7 @@
 **Fix.** Whoever has a later roster holds the restart to it.
 
 - `plan`, `sign` and `finish` check the reports and the signatures under the roster at the ledger's end.
-- A node that hears of a restart from a peer follows it only if over two thirds of its own roster's banks have signed. A node that is loading waits until it has that roster. Overruling a handover took only a third before, which the signatures on a plan that was called off could have supplied.
+- A node or gateway that hears of a restart from a peer follows it only if over two thirds of its own roster's banks have signed. A node that is loading waits until it has that roster. Overruling a handover took only a third before, which the signatures on a plan that was called off could have supplied.
 - A bank with no ledger refuses a plan that ends below a certificate in its own report, and any plan whose reports cannot rule out a lost certificate, unless it adds `--void-lost-blocks`.
 
 **What no design can do.** To a bank that has lost all its data, the old key and the new look alike until someone shows it the change. If all who vouch for a plan lie, and with the stolen key they are more than f, it can be misled. Its wiped node learns the change from any honest one that it reaches. Offline `verify` is in the same position.

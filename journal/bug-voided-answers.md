@@ -20,5 +20,17 @@ Letters name the restart that their sender knows, so a gateway that has not hear
 
 **Not chosen.** Clearing every index at every restart is simpler, but a ceremony may follow the loss of old blocks, and then no index can be rebuilt.
 
-**Left.** A running gateway that has followed a *handover* of the abandoned branch asks only for later ones, and hears of the restart when it is next started.
-Until then it repeats voided outcomes. Its chain of epochs, and its witness's, would have to be cut back. `VoidedAnswersTest` has a known failure for it.
+## A gateway or node that had followed a handover of the abandoned branch
+
+It asked only for later handovers, so it never heard of the restart, and went on repeating voided outcomes.
+
+**Fix.** A gateway that has followed a swap asks with `AnyRestart` whether a restart has overruled it: every 10 s, and twice a second while it sees no certificates. Nodes answer only if
+one has. The gateway holds the restart to its own proven roster, goes to its end in one step, voids the early certificates of the overruled committees, and starts a new witness from its stored evidence.
+A node asks for earlier handovers when a peer offers a block that is lower than its own and yet later. Before, it waited until the ledger had passed its height.
+
+**Test.** `VoidedAnswersTest.aRunningGatewayThatFollowedAHandoverOfTheAbandonedBranchForgetsItToo`, and two in `AbandonedBranchTest`. On real processes, with six banks, a gateway that had paid at
+height 136 after a swap followed a restart at height 24, and paid the same id at height 53.
+
+**Cost.** One small message to each member every 10 s, once the ledger has had a swap.
+
+**Left.** A gateway that has never proven a roster lets nothing overrule the handovers of its `roster.json`, and needs a fresh one.

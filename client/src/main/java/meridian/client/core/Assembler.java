@@ -101,6 +101,12 @@ final class Assembler {
         }
     }
 
+    /// The committees under which it has counted are no longer those of their epochs.
+    void clear() {
+        rounds.clear();
+        heldBytes.clear();
+    }
+
     void expire() {
         for (var open = rounds.values().iterator(); open.hasNext(); ) {
             Round round = open.next();

@@ -8,6 +8,8 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.proof.Restart;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
@@ -27,6 +29,10 @@ final class Certificates {
         /// [#committeeChanged].
         void restarted(Commit last);
 
+        /// A restart has replaced the handovers that ended this epoch and all later ones. It comes before
+        /// [#restarted].
+        void overruled(long epoch);
+
         void committeeChanged(Committee previous, Committee next);
 
         /// Two valid certificates that no honest quorum would both sign.
@@ -40,6 +46,8 @@ final class Certificates {
     private long height;
     private long heightSeenNanos;
     private long restartHeight;
+    private @Nullable Roster trusted;
+    private long trustedHeight;
 
     Certificates(Environment environment, SignatureScheme scheme, Listener listener) {
         this.loop = environment.loop();
@@ -117,15 +125,55 @@ final class Certificates {
         return true;
     }
 
+    /// From now on a restart must hold under this roster too, which is proven at that height.
+    void trust(Roster roster, long provenHeight) {
+        trusted = roster;
+        trustedHeight = provenHeight;
+    }
+
     /// Follows handovers from a node, which may be lying.
     void follow(List<Handover> handovers) {
+        for (Restart restart; (restart = epochs.firstNewRestart(handovers)) != null; ) {
+            if (!followThrough(restart, handovers)) break;
+        }
         for (Handover handover : handovers) {
-            if (handover instanceof Handover.Certified(var certificate)) {
-                boolean known = handover.equals(epochs.endOf(handover.last().epoch()));
-                if (!known && verify(certificate) == null) return;
+            if (!(handover instanceof Handover.Certified(var certificate))) {
+                if (handover.last().epoch() < epochs.epoch()) continue;
+                return;
             }
+            boolean known = handover.equals(epochs.endOf(handover.last().epoch()));
+            if (!known && verify(certificate) == null) return;
             if (handover.last().epoch() == epochs.epoch() && !extend(handover)) return;
         }
+    }
+
+    /// Goes to the restart's end in one step, since what leads there may contradict all that this gateway has seen.
+    private boolean followThrough(Restart restart, List<Handover> handovers) {
+        Commit last = restart.order().ends().getLast();
+        List<Handover> way = handovers.stream()
+                .takeWhile(handover -> handover.last().epoch() <= last.epoch())
+                .toList();
+        EpochChain before = epochs;
+        EpochChain after;
+        try {
+            after = trusted == null ? before.extend(way) : before.overrule(way, trusted, trustedHeight);
+        } catch (MalformedException _) {
+            return false;
+        }
+        Handover end = after.endOf(after.epoch() - 1);
+        if (!(end instanceof Handover.Restarted) || !end.last().equals(last) || !after.supersedes(before)) return false;
+        epochs = after;
+        // The abandoned branch may have begun below the line.
+        recent.clear();
+        trusted = null;
+        restartHeight = last.height();
+        if (height == 0) heightSeenNanos = loop.nanoTime();
+        height = restartHeight;
+        long shared = after.lastSharedEpoch(before);
+        if (shared < before.epoch()) listener.overruled(shared);
+        listener.restarted(last);
+        listener.committeeChanged(before.current(), after.current());
+        return true;
     }
 
     private boolean extend(Handover handover) {
@@ -137,14 +185,6 @@ final class Certificates {
         }
         // Nothing after the end of an epoch counts.
         recent.tailMap(epochs.current().firstHeight()).clear();
-        if (handover instanceof Handover.Restarted) {
-            // The abandoned branch may have begun below the line.
-            recent.clear();
-            restartHeight = handover.last().height();
-            if (height == 0) heightSeenNanos = loop.nanoTime();
-            height = restartHeight;
-            listener.restarted(handover.last());
-        }
         listener.committeeChanged(previous, epochs.current());
         return true;
     }

@@ -3,12 +3,14 @@ package meridian.client.core;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -141,6 +143,13 @@ final class EarlyCertificates {
         }
     }
 
+    /// A restart has replaced the committees after this epoch.
+    void overruled(long epoch) {
+        for (Held held : List.copyOf(byHeight.values())) {
+            if (held.commit().epoch() > epoch) voided(held);
+        }
+    }
+
     void tick() {
         long now = loop.nanoTime();
 
@@ -209,9 +218,8 @@ final class EarlyCertificates {
         if (anchor.commit().equals(early)) {
             release(early.height());
             listener.confirmed(anchor, held.proofs);
-        } else if (certificates.epochs().wasRestartedSince(early.epoch())) {
-            listener.voided(held.certificate, held.proofs);
-            release(early.height());
+        } else if (certificates.epochs().wasRestartedSince(early.epoch()) || isOfOverruledCommittee(held)) {
+            voided(held);
         } else {
             // It stays in the store, for the ceremony.
             held.isContradicted = true;
@@ -219,6 +227,19 @@ final class EarlyCertificates {
             Anchor end = endBelow(held);
             listener.contradicted(held.certificate, end == null ? anchor : end);
         }
+    }
+
+    /// One from an earlier life may be.
+    private boolean isOfOverruledCommittee(Held held) {
+        EpochChain epochs = certificates.epochs();
+        Committee committee = epochs.committeeOf(held.commit().epoch());
+        return certificates.restartHeight() > 0
+                && (committee == null || !held.certificate.isValid(epochs.domain(), committee));
+    }
+
+    private void voided(Held held) {
+        listener.voided(held.certificate, held.proofs);
+        release(held.commit().height());
     }
 
     private void release(long height) {

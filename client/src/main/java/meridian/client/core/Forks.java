@@ -8,6 +8,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
+import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
@@ -66,9 +67,45 @@ final class Forks implements Host {
             .with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)))
             .with(7, Replaced.class, in -> new Replaced(PublicKey.read(in), in.u64()));
 
+    /// The gateway's loop, for as long as one witness is in use.
+    private static final class Term implements Loop {
+        private final Loop loop;
+        private boolean isOver;
+
+        Term(Loop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public void post(Runnable task) {
+            loop.post(() -> run(task));
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            loop.after(delayNanos, () -> run(task));
+        }
+
+        @Override
+        public long nanoTime() {
+            return loop.nanoTime();
+        }
+
+        @Override
+        public long wallMillis() {
+            return loop.wallMillis();
+        }
+
+        private void run(Runnable task) {
+            if (!isOver) task.run();
+        }
+    }
+
+    private final Environment environment;
     private final GatewayStore store;
     private final Consumer<@Nullable String> halt;
-    private final Witness witness;
+    private Term term;
+    private volatile Witness witness;
 
     /// The cheats whose leaving is not stored yet.
     private final List<Charge> seated = new ArrayList<>();
@@ -80,6 +117,24 @@ final class Forks implements Host {
     Forks(Environment environment, EpochChain epochs, Consumer<@Nullable String> halt) {
         this.store = environment.store();
         this.halt = halt;
+        this.environment = environment;
+        committee = epochs.current();
+        term = new Term(environment.loop());
+        witness = newWitness(epochs);
+    }
+
+    /// A restart has replaced committees that the witness knew, so a new one starts from the stored evidence.
+    void beginAgain(EpochChain epochs) {
+        term.isOver = true;
+        term = new Term(environment.loop());
+        committee = epochs.current();
+        seated.clear();
+        halt.accept(null);
+        witness = newWitness(epochs);
+        witness.start();
+    }
+
+    private Witness newWitness(EpochChain epochs) {
         var charges = new ArrayList<Charge>();
         var forks = new ArrayList<LedgerFork>();
         var replaced = new HashMap<PublicKey, Long>();
@@ -91,13 +146,12 @@ final class Forks implements Host {
                 case Voided _ -> {}
             }
         }
-        committee = epochs.current();
         charges.stream()
                 .filter(charge -> !replaced.containsKey(charge.culprit().votingKey()))
                 .forEach(seated::add);
         long session = environment.random().nextLong();
-        witness = new Witness(
-                environment.loop(),
+        return new Witness(
+                term,
                 environment.network(),
                 WitnessSettings.gateway(),
                 session,

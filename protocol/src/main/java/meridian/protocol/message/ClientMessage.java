@@ -36,7 +36,8 @@ public sealed interface ClientMessage extends Message {
             .with(12, Relayed.class, in -> new Relayed(in.u64(), in.bool()))
             .with(13, Present.class, in -> new Present(Certificate.readOutcome(in)))
             .with(14, Inquiry.class, in -> new Inquiry(in.u64(), ChainHead.read(in), in.u64()))
-            .with(15, Lacking.class, in -> new Lacking(in.u64(), in.u64(), in.u64()));
+            .with(15, Lacking.class, in -> new Lacking(in.u64(), in.u64(), in.u64()))
+            .with(16, AnyRestart.class, in -> new AnyRestart(in.u64()));
 
     /// A gateway's batch, sent to every member.
     record Submit(Batch batch) implements ClientMessage {
@@ -194,6 +195,20 @@ public sealed interface ClientMessage extends Message {
         @Override
         public void write(Writer out) {
             out.list(handovers);
+        }
+    }
+
+    /// Asks for the [Epochs] from this one on, but only if a restart ceremony is among them. It may have overruled
+    /// handovers that the gateway has.
+    record AnyRestart(long sinceEpoch) implements ClientMessage {
+        @Override
+        public Lane lane() {
+            return Lane.QUERIES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(sinceEpoch);
         }
     }
 

@@ -113,6 +113,14 @@ public final class EpochChain {
         return handoversFrom(epoch).stream().anyMatch(Handover.Restarted.class::isInstance);
     }
 
+    /// The epoch that the newest restart began, or else the founding one. No handover before it can be overruled.
+    public long epochAfterRestarts() {
+        for (Handover handover : handovers.reversed()) {
+            if (handover instanceof Handover.Restarted) return handover.next().epoch();
+        }
+        return founding.epoch();
+    }
+
     /// The end of the first restart at or above this height. Below it a certificate may be of a branch that the banks
     /// abandoned, so only what lies in this end's history is true.
     public @Nullable Certificate<Commit> restartOver(long height) {

@@ -163,7 +163,7 @@ public final class Reports {
     }
 
     /// One offered node for each of as many banks as there are seats now: those that have the ledger first, and
-    /// among them the present members.
+    /// among them the present members. Resting nodes come last.
     ///
     /// @param latest the roster after the tail
     /// @param excluded the indexes of banks that get no seat
@@ -175,7 +175,8 @@ public final class Reports {
                                 report -> report.offers().stream().noneMatch(offer -> latest.isSeated(offer.node()))))
                 .flatMap(report -> report.offers().stream())
                 .flatMap(offer -> Stream.ofNullable(latest.node(offer.node())))
-                .filter(node -> latest.mayHoldSeat(node) && banks.add(node.bank()))
+                .sorted(Comparator.comparing(Node::resting))
+                .filter(node -> latest.mayHoldSeat(node.withResting(false)) && banks.add(node.bank()))
                 .limit(roster.committee().size())
                 .map(Node::name)
                 .toList();

@@ -97,6 +97,29 @@ class CeremonyTest {
         assertFalse(consortium.roster().isSeated(resting));
     }
 
+    /// Only the ledger can end a rest, and it has stopped.
+    @Test
+    void aRestingMemberIsSeatedWhereTheCommitteeNeedsIt() {
+        Consortium four = Simulation.withSeed(1).standbys(0).banks(4).start();
+        four.runFor(ofSeconds(1));
+        String resting = four.voters().getLast().name();
+        Plots.enact(
+                four,
+                four.leader(),
+                new Change.RestNode(resting, true),
+                four.roster().banks());
+        four.runFor(ofSeconds(1));
+        assertTrue(four.roster().requireNode(resting).resting());
+        four.hosts().forEach(Host::kill);
+        four.members().subList(0, 2).forEach(SimNode::wipe);
+
+        assertTrue(new Ceremony(four, four.newDice()).hold());
+
+        four.awaitService();
+        assertTrue(four.roster().isSeated(resting));
+        assertFalse(four.roster().requireNode(resting).resting());
+    }
+
     private void restartAfterAPowerLoss() {
         consortium.hosts().forEach(Host::kill);
         consortium.nodes().forEach(node -> node.disk().loseAllUnsynced());

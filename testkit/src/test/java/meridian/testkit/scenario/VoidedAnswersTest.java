@@ -14,12 +14,12 @@ import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,6 @@ class VoidedAnswersTest {
     }
 
     @Test
-    @KnownBug("a voided transfer is still applied")
     void aRunningGatewayThatFollowedAHandoverOfTheAbandonedBranchForgetsItToo() {
         Payment voided = abandoned.payLate();
         Consortium old = abandoned.consortium;
@@ -77,11 +76,19 @@ class VoidedAnswersTest {
         var core = abandoned.gateway.core();
         old.await("the swap", () -> core.status().epoch() > 1);
         restarted.holdCeremony();
-        var epochs = restarted.await(restarted.gateway.core().epochs(ofSeconds(1)));
+        old.runFor(ofSeconds(1));
         old.nodes().forEach(Host::kill);
 
-        core.receive(new Peer.Node(old.nodes().getFirst().name()), new ClientMessage.Epochs(epochs.handoversFrom(1)));
-        old.runFor(ofSeconds(1));
+        // It has to ask, and a node of the other run answers.
+        SimNode node = restarted.consortium.members().getFirst();
+        var asker = new Peer.Gateway(restarted.alice.bank().index(), 1);
+        old.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.AnyRestart) node.replica().receive(asker, message);
+        });
+        restarted.consortium.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.Epochs) core.receive(node.peer(), message);
+        });
+        old.runFor(ofSeconds(4));
         Answer resent = abandoned.await(core.submit(voided.operation(), ofSeconds(5)));
         assertFalse(resent.isApplied(), "a voided transfer is still applied");
     }
