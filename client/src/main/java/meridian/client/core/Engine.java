@@ -59,6 +59,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private final EarlyCertificates early;
     private final Results results;
     private final Assembler assembler;
+    private final RestartWatch restartWatch;
     private final Wishes wishes;
     private final Spare spare;
     private final Guests guests;
@@ -72,6 +73,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         budget = new CheckBudget(environment.scheme(), loop::nanoTime);
         certificates = new Certificates(environment, budget, this);
         nodes = new Nodes(environment, certificates.epochs().current());
+        restartWatch = new RestartWatch(environment, certificates, nodes);
         queries = new Queries(environment, nodes, certificates);
         survey = new Survey(environment, nodes, queries);
         mail = new Mail(loop, queries::isOpen, this::receive);
@@ -153,6 +155,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
                     ClientMessage.Subscribe _,
                     ClientMessage.Query _,
                     ClientMessage.Poll _,
+                    ClientMessage.AnyRestart _,
                     ClientMessage.Present _ -> {}
         }
         return false;
@@ -218,7 +221,15 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     @Override
+    public void overruled(long epoch) {
+        assembler.clear();
+        early.overruled(epoch);
+        forks.beginAgain(certificates.epochs());
+    }
+
+    @Override
     public void restarted(Commit last) {
+        rosters.restarted();
         floor.restarted(last.height());
         tenure.restarted(last.height());
         spare.restarted();
@@ -226,7 +237,6 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     @Override
     public void committeeChanged(Committee previous, Committee next) {
-        rosters.committeeChanged();
         nodes.update(rosters.contacts(), next);
         forks.follow(certificates.epochs());
         floor.committeeChanged();
@@ -383,6 +393,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         if (tenure.opening() != null && certificates.ageNanos() > QUIET_NANOS)
             environment.network().broadcast(nodes.members(), new ClientMessage.Poll(0));
         early.present();
+        restartWatch.poll();
         spare.poll();
         rosters.poll();
         if (fitness.lacksQuorum()) rosters.scout();

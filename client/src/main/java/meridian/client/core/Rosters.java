@@ -86,9 +86,7 @@ final class Rosters {
     }
 
     /// A restart ceremony may have voided the roster's height, and with it a bank's admission.
-    void committeeChanged() {
-        if (!isProven
-                || !certificates.epochs().wasRestartedSince(current.committee().epoch())) return;
+    void restarted() {
         isProven = false;
         current = founding;
         membership = null;
@@ -198,6 +196,7 @@ final class Rosters {
                     summary.isIn(anchor.commit()) && summary.membership().equals(found.hashWith(records));
             if (!proves || height < Math.max(least, provenHeight)) return null;
             provenHeight = height;
+            certificates.trust(found, height);
             membership = summary.membership();
             adopt(found);
             return found;

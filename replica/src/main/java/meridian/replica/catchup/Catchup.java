@@ -276,6 +276,7 @@ public final class Catchup implements Part {
                 // Liars alone may hold it, and the members store its blocks only once they have seen it.
                 follower.certified(newest);
             }
+            if (newest != null && isLowerButLater(newest.statement())) sources.doubtEpochs(from);
             if (offer.pledge() != null) keeper.onPledge(from, offer.pledge());
         } catch (MalformedException e) {
             sources.shunned().forLie(from, e);
@@ -288,6 +289,12 @@ public final class Catchup implements Part {
         countConfirmations();
         fetcher.onOffer(from, offer.height());
         follower.snapshots().loop().post(() -> transfer.onOffer(from, offer.snapshots()));
+    }
+
+    /// Such a block is of another branch, which a restart may have begun below this node's handovers.
+    private boolean isLowerButLater(Commit commit) {
+        FollowerStatus status = follower.status();
+        return commit.height() <= status.certifiedHeight() && commit.timeMillis() > status.certifiedTimeMillis();
     }
 
     private boolean isNews(Commit commit) {

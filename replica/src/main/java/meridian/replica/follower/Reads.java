@@ -75,6 +75,9 @@ public final class Reads implements Part {
         } else if (message instanceof ClientMessage.Subscribe(long epoch, var _, var _)
                 && epoch < follower.epochs().epoch()) {
             sendHandovers(gateway, epoch);
+        } else if (message instanceof ClientMessage.AnyRestart(long since)
+                && follower.epochs().wasRestartedSince(since)) {
+            sendHandovers(gateway, since);
         }
     }
 

@@ -151,7 +151,8 @@ final class SeatRules {
         Roster roster = draft.roster;
         var nodes = new ArrayList<Node>();
         for (Act.Restart.Seat seat : act.seats()) {
-            Node node = roster.requireNode(seat.node());
+            // Only the ledger can end a rest, so the bank's offer of the node does it here.
+            Node node = roster.requireNode(seat.node()).withResting(false);
             require(roster.mayHoldSeat(node), node.name() + " may not hold a seat");
             require(
                     draft.domain.scheme().isValidKey(seat.votingKey())

@@ -21,8 +21,8 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.storage.EpochLog;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.disk.SimBucket;
@@ -165,6 +165,25 @@ class AbandonedBranchTest {
     }
 
     @Test
+    void aNodeOnAnOverruledHandoverFollowsLongBeforeTheLedgerReachesItsHeight() {
+        swapOnTheOtherBranch();
+        advance(other, 400);
+        kept.hosts().forEach(Host::kill);
+        kept.runFor(other.now());
+        kept.hosts().forEach(Host::start);
+        kept.awaitService();
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(1);
+        var apart = kept.network().isolate(List.of(absent));
+        absent.start();
+        kept.await("its state", () -> absent.replica().follower().status().isFollowing());
+        apart.end();
+        kept.await("it to leave its branch", () -> absent.height() < 400);
+        assertTrue(kept.height() < 100);
+        branches.assertFollows(absent);
+    }
+
+    @Test
     void aNodeThatMeetsALongerBranchStoresNoneOfIt() {
         branches.part();
         advance(other, 30);
@@ -221,7 +240,6 @@ class AbandonedBranchTest {
     }
 
     @Test
-    @KnownBug("the gateway keeps the overruled committee")
     void aRunningGatewayFollowsARestartThatOverrulesASwapWhichItHasSeen() {
         swapOnTheOtherBranch();
         branches.holdCeremony();
