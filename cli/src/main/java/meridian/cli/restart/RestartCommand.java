@@ -124,12 +124,12 @@ public final class RestartCommand extends CommandGroup {
         Plan plan = offered.plan();
         Reports reports = plan.check(party.founding());
         List<OwnBank> banks = party.banks();
-        losses.review(plan);
         for (OwnBank bank : banks) {
             new Promises(bank).requireFreeToSign(plan.order());
             requireCovered(bank, plan);
-            losses.requireReached(bank, plan);
         }
+        losses.review(plan);
+        for (OwnBank bank : banks) losses.requireReached(bank, plan);
         var approvals = new ArrayList<>(offered.approvals());
         var running = new ArrayList<>(
                 banks.stream().flatMap(bank -> bank.nodes().stream()).toList());
