@@ -9,6 +9,8 @@
 | It took a proxy's error page for a false proof | It parsed every body | `GatewayError` `http_502` |
 | `day statement` waited at a gateway that was cut off | Any answer from `/health` counted as life | An unwell gateway is left for one that is well |
 
-**Test.** `addresses.test.ts`, `gateway.test.ts`, `AddressesTest`, `GatewayCallsTest`.
+`day positions` also counted a bank twice if it was named twice, and then said that the positions did not sum to zero.
+
+**Test.** `addresses.test.ts`, `gateway.test.ts`, `AddressesTest`, `GatewayCallsTest`, `OtherGatewayTest`.
 
 **Cost.** None.

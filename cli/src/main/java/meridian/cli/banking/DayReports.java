@@ -48,8 +48,9 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
     ///
     /// @param chosen empty for all that the folder has
     void printPositions(List<String> chosen, boolean byPair) throws InterruptedException {
-        List<String> banks =
-                chosen.isEmpty() ? cluster.gateways().stream().map(Entry::bank).toList() : chosen;
+        List<String> banks = chosen.isEmpty()
+                ? cluster.gateways().stream().map(Entry::bank).toList()
+                : chosen.stream().distinct().toList();
         var asked = banks.stream()
                 .map(bank -> start(() -> positionsOf(bank, chosen.isEmpty())))
                 .toList();

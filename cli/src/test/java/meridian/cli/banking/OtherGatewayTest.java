@@ -1,5 +1,6 @@
 package meridian.cli.banking;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -28,6 +29,14 @@ class OtherGatewayTest {
             assertTrue(gateways.run("day statement 1 B01").out().contains("B01"));
             if (!writer.equals("frozen"))
                 assertTrue(gateways.run("day positions 1").out().contains("B01,0,0,0"));
+        }
+    }
+
+    @Test
+    void aBankThatIsNamedTwiceIsCountedOnce(@TempDir Path dir) throws Exception {
+        try (var gateways = new ScriptedGateways(dir, _ -> new Reply(200, POSITIONS))) {
+            String out = gateways.run("day positions 1 --bank B01,B01").out();
+            assertEquals(1, out.lines().filter(line -> line.startsWith("B01,")).count());
         }
     }
 
