@@ -4,9 +4,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.stream.Stream;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.Offence;
@@ -23,7 +24,19 @@ import org.jspecify.annotations.Nullable;
 /// The newest strays of one seat in one epoch, each with a checked signature, indexed so that an arriving vote is
 /// compared with hardly any of them.
 final class Dossier {
-    private static final int MAX_STRAYS = 1024;
+    /// How a stray got in. Each kind pushes out only its own, and the allowances fill theirs in no less than a
+    /// minute.
+    enum Admission {
+        NEAR(2048),
+        FAR(2048),
+        EXEMPT(1024);
+
+        private final int kept;
+
+        Admission(int kept) {
+            this.kept = kept;
+        }
+    }
 
     private static final int MAX_UNTRACED = 16;
     private static final int MAX_UNTRACED_VOTES = 128;
@@ -52,7 +65,8 @@ final class Dossier {
     @Nullable
     Signed<?> latestAgreeing;
 
-    private final SequencedMap<Object, Signed<?>> strays = new LinkedHashMap<>();
+    private final Map<Object, Signed<?>> strays = new HashMap<>();
+    private final Map<Admission, Deque<Signed<?>>> oldestFirst = new EnumMap<>(Admission.class);
     private final List<Denials> denials = Oath.ALL.stream().map(Denials::new).toList();
     private @Nullable Signed<?> lowestEnding;
     private @Nullable Signed<?> highestCommit;
@@ -75,10 +89,15 @@ final class Dossier {
     }
 
     /// @param currentView the entries that are farthest from it make room
-    void add(Signed<?> stray, long currentView) {
+    void add(Signed<?> stray, Admission admission, long currentView) {
         Statement statement = stray.statement();
         strays.put(Position.keyOf(statement), stray);
-        if (strays.size() > MAX_STRAYS) strays.pollFirstEntry();
+        Deque<Signed<?>> alike = oldestFirst.computeIfAbsent(admission, _ -> new ArrayDeque<>());
+        alike.addLast(stray);
+        if (alike.size() > admission.kept) {
+            Signed<?> oldest = alike.removeFirst();
+            strays.remove(Position.keyOf(oldest.statement()), oldest);
+        }
         denials.forEach(each -> each.add(stray, currentView));
         if (statement instanceof Commit commit) {
             if (highestCommit == null || commit.height() > heightOf(highestCommit)) highestCommit = stray;

@@ -22,6 +22,7 @@ import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
+import meridian.protocol.witness.Dossier.Admission;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts waiting statements into those that agree with their height's result, which are only kept, and strays, which
@@ -81,7 +82,7 @@ final class Examiner {
     void hasten(Signed<?> signed, long nowNanos) {
         Committee committee = charges.epochs().committeeOf(signed.statement().epoch());
         if (committee != null && isNews(signed, committee, nowNanos) && charges.isGenuine(signed)) {
-            record(signed, dossiers.of(committee, nowNanos).get(signed.seat()));
+            record(signed, dossiers.of(committee, nowNanos).get(signed.seat()), Admission.EXEMPT);
         }
     }
 
@@ -176,27 +177,37 @@ final class Examiner {
     }
 
     /// Returns false if the stray must wait for its signer's allowance. Forgeries do not use that up, and the few
-    /// strays that could undo a decision do not need it.
+    /// strays that could undo a decision, or go into a certificate, do not need it.
     private boolean examine(Signed<?> stray, Slot slot, Committee committee, long nowNanos) {
-        Dossier dossier = dossiers.of(committee, nowNanos).get(stray.seat());
+        List<Dossier> seats = dossiers.of(committee, nowNanos);
+        Dossier dossier = seats.get(stray.seat());
         boolean decisive = Frontier.isDecisive(stray, slot);
         boolean near = decisive || frontier.isNear(stray.statement(), committee);
         boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.deniesMore(nullify);
         TokenBucket allowance = near ? dossier.near : dossier.far;
-        if (!decisive && !deniesMore && !allowance.hasTokens(nowNanos)) return false;
+        if (!decisive && !deniesMore && !allowance.hasTokens(nowNanos) && !(near && isShared(stray, seats, committee)))
+            return false;
         if (!charges.isGenuine(stray)) return true;
         boolean allowed = allowance.tryTake(1, nowNanos);
-        record(stray, dossier);
+        record(stray, dossier, !allowed ? Admission.EXEMPT : near ? Admission.NEAR : Admission.FAR);
         if (decisive) window.change(slot, () -> slot.rivals.add(stray));
         if (decisive && dossier.rivalResult == null && slot.rewrites(stray.statement())) dossier.rivalResult = stray;
         if (decisive && allowed && stray.statement() instanceof Commit) confront(slot, nowNanos);
         return true;
     }
 
-    private void record(Signed<?> stray, Dossier dossier) {
+    /// With f other signers it has an honest one, so no liar can invent it.
+    private static boolean isShared(Signed<?> stray, List<Dossier> seats, Committee committee) {
+        long others = seats.stream()
+                .filter(seat -> seat.find(stray.statement()) != null)
+                .count();
+        return others >= Math.max(1, committee.faults());
+    }
+
+    private void record(Signed<?> stray, Dossier dossier, Admission admission) {
         Misbehaviour conflict = dossier.conflictWith(stray);
         if (conflict != null) charges.press(conflict);
-        dossier.add(stray, frontier.view());
+        dossier.add(stray, admission, frontier.view());
         spread.accept(stray);
 
         Statement statement = stray.statement();

@@ -23,9 +23,14 @@ final class SnapshotSchedule {
     /// All members wait together then, so this bounds the replay that a second outage would cost the banks.
     private static final long UNITS_AFTER_OUTAGE = 12;
 
+    /// A small block costs more to replay than its [Work] says. This is about as many as a busy member has between
+    /// snapshots, so an idle one restarts no slower, and no member writes faster.
+    private static final long MEMBERS_MOST_BLOCKS = 4096;
+
     private final long unit;
     private final long tickMillis;
     private long frozenWork;
+    private long blocks;
     private long timeMillis;
     private long settledMillis;
 
@@ -43,6 +48,7 @@ final class SnapshotSchedule {
     ///
     /// @param place the node's position in the roster, by which those that skip turns skip different ones
     boolean isDue(long work, long ledgerMillis, Role role, int place, boolean catchingUp) {
+        blocks++;
         // Wrong clocks can hold ledger time still for any length of time, and the replay must stay bounded then too.
         boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
         if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
@@ -50,6 +56,7 @@ final class SnapshotSchedule {
         timeMillis = ledgerMillis;
         long putOff = catchingUp ? UNITS_WHILE_CATCHING_UP : ledgerMillis < settledMillis ? UNITS_AFTER_OUTAGE : 0;
         if (!ticked || work - frozenWork < putOff * unit) return false;
+        if (role == Role.CORE && blocks >= MEMBERS_MOST_BLOCKS) return true;
         return (work / unit + place) / spacing(role) > (frozenWork / unit + place) / spacing(role);
     }
 
@@ -63,6 +70,7 @@ final class SnapshotSchedule {
 
     void taken(long work) {
         frozenWork = work;
+        blocks = 0;
     }
 
     /// Only a member's restart keeps banks waiting.

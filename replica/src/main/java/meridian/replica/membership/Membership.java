@@ -80,6 +80,7 @@ public final class Membership implements Part {
     private final MemberWatch watch;
     private final SwapPlanner planner;
     private final StandstillWatch standstill = new StandstillWatch();
+    private final Askers askers = new Askers();
     private final Words<Wait> waits = new Words<>();
     private final Words<Plea> pleas = new Words<>();
     /// At most one unread attestation from each node, however fast it sends them.
@@ -254,7 +255,11 @@ public final class Membership implements Part {
         if (step != TICKS_PER_ROUND - 1) return;
         List<String> ready = planner.readyStandbys(leaving, now.state(), now.next());
         publish(new SeatReport(
-                complaints, ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(), ready, watch.lagMillis()));
+                complaints,
+                ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(),
+                ready,
+                planner.areEnoughAsking(now.state(), now.next()),
+                watch.lagMillis()));
         offerSwap(now, SwapPlanner.replacements(leaving, ready, now.state(), now.next()));
         Duration overdue = TICK.multipliedBy(ticksWanting - TICKS_BEFORE_ALARM);
         pleadFor(planner.heldBack(complaints, overdue, now.state(), now.next()), now);
@@ -294,12 +299,8 @@ public final class Membership implements Part {
         Roster roster = now.roster();
         Node node = roster.node(self);
         if (received.isEmpty() || node == null || !roster.isCandidate(node)) return;
-        var askers = received.stream()
-                .map(signed -> signed.statement().node())
-                .filter(roster::isSeated)
-                .map(Peer.Node::new)
-                .toList();
-        attest(now, List.of(), askers);
+        List<Peer.Node> audience = askers.toAnswer(received, roster, loop.nanoTime());
+        if (!audience.isEmpty()) attest(now, List.of(), audience);
     }
 
     private void attest(Current now, List<Complaint> complaints, List<Peer.Node> audience) {

@@ -12,22 +12,26 @@ import meridian.protocol.act.Complaint;
 /// @param complaints this member's own
 /// @param unfilled the members that should have been replaced by now, which is an alarm
 /// @param readyStandbys known only while a member is to be replaced
+/// @param areEnoughAsking whether 2f members want a swap, without which no standby answers
 /// @param commitLagMillis how far each other member's COMMITs trail this node's results, once it has signed one
 public record SeatReport(
         List<Complaint> complaints,
         List<String> unfilled,
         List<String> readyStandbys,
+        boolean areEnoughAsking,
         SortedMap<String, Long> commitLagMillis) {
-    static final SeatReport CALM = new SeatReport(List.of(), List.of(), List.of(), Collections.emptySortedMap());
+    static final SeatReport CALM = new SeatReport(List.of(), List.of(), List.of(), false, Collections.emptySortedMap());
 
     SeatReport withLags(SortedMap<String, Long> lagMillis) {
-        return new SeatReport(complaints, unfilled, readyStandbys, lagMillis);
+        return new SeatReport(complaints, unfilled, readyStandbys, areEnoughAsking, lagMillis);
     }
 
     /// What is wrong and why, if a seat should have changed hands and has not.
     public Optional<String> alarm() {
         if (unfilled.isEmpty()) return Optional.empty();
-        String cause = readyStandbys.isEmpty() ? "no standby is ready" : "too few members ask for it or are ready";
+        String cause = areEnoughAsking && readyStandbys.isEmpty()
+                ? "no standby is ready"
+                : "too few members ask for it or are ready";
         return Optional.of(unfilled.stream()
                 .map(member -> "the seat of " + member + " is not refilled")
                 .collect(Collectors.joining(", and ", "", ": " + cause)));

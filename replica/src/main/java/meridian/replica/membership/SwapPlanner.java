@@ -59,6 +59,16 @@ final class SwapPlanner {
                 .toList();
     }
 
+    /// Takes the attestations at their word, since this is only shown.
+    boolean areEnoughAsking(MembershipState state, Moment now) {
+        Roster roster = state.roster();
+        long asking = latest.values().stream()
+                .map(Attestation.Signed::statement)
+                .filter(said -> roster.isSeated(said.node()) && said.isCurrent(roster, now, READY_TICKS))
+                .count();
+        return asking >= 2 * roster.committee().faults();
+    }
+
     /// The banks that lack only an epoch to fill the seat of a member that does not vote: its own, unless it is
     /// silent, and those of ready standbys. Each waits a second longer for each epoch of its debt, so the epochs
     /// that a liar ends in this way grow only with the root of the time.

@@ -37,6 +37,18 @@ class SnapshotScheduleTest {
         assertTrue(IntStream.range(0, 1000).anyMatch(block -> isDue(3 * UNIT + block, 62_000)));
     }
 
+    @Test
+    void anIdleMemberHasNoMoreBlocksToReplayThanABusyOne() {
+        schedule.restored(0, 0);
+        int sinceSnapshot = 0;
+        for (int block = 1; block <= 30_000; block++) {
+            assertTrue(++sinceSnapshot <= 4096 + 40, "at block " + block);
+            if (!isDue(50L * block, 200L * block)) continue;
+            schedule.taken(50L * block);
+            sinceSnapshot = 0;
+        }
+    }
+
     private boolean isDue(long work, long ledgerMillis) {
         return schedule.isDue(work, ledgerMillis, Role.CORE, 0, false);
     }

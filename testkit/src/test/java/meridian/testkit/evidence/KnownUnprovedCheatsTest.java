@@ -15,6 +15,7 @@ import meridian.testkit.evidence.Witnesses.Party;
 import org.junit.jupiter.api.Test;
 
 /// The README's known issues in which both halves of an offence reach honest parties, and no proof is made.
+/// The journal argues that no design has a cure.
 class KnownUnprovedCheatsTest {
     private static final String UNPROVED = "nobody holds a proof";
 
@@ -22,17 +23,18 @@ class KnownUnprovedCheatsTest {
     private final Party one = world.node("core-4", List.of(), "core-6");
     private final Party two = world.node("core-6", List.of(), "core-4");
 
+    /// No other member signs either vote, and the signer sends more than it is allowed.
     @Test
     @KnownBug(UNPROVED)
-    void twoVotesOffTheChainMeetAcrossAnyNumberOfTheirSignersStrays() {
+    void twoVotesThatNobodyElseCastMeetInAFloodOfAnySize() {
         decideUpTo(5);
-        one.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(1, 1, 1, 1)), 2));
-        for (int view = 3; view < 1500; view++) {
-            one.sees(signed(new Vote(NOTARIZE, 1, view, 6, Hash.ZERO), 2));
-            if (view % 25 == 0) world.pass(ofSeconds(1));
+        for (int height = 7; height < 1000; height++) {
+            one.sees(signed(new Vote(NOTARIZE, 1, 50, height, Hash.ZERO), 2));
+            two.sees(signed(new Vote(NOTARIZE, 1, 51, height, Hash.ZERO), 2));
         }
 
-        two.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(2, 2, 2, 2)), 2));
+        one.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(1, 1, 1, 1)), 2));
+        two.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(2, 2, 2, 2)), 2));
 
         assertProved();
     }

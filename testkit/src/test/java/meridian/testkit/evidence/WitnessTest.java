@@ -223,6 +223,59 @@ class WitnessTest {
     }
 
     @Test
+    void twoVotesOffTheChainMeetAcrossAnyNumberOfTheirSignersStraysAtInventedViews() {
+        decide(5);
+        one.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(1, 1, 1, 1)), 2));
+        for (int view = 3; view < 6000; view++) {
+            one.sees(signed(new Vote(NOTARIZE, 1, view, 6, Hash.ZERO), 2));
+            if (view % 25 == 0) world.pass(ofSeconds(1));
+        }
+
+        two.sees(signed(new Vote(NOTARIZE, 1, 2, 6, new Hash(2, 2, 2, 2)), 2));
+
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    /// Both allowances are used to the full, at views that the members may be in and at others.
+    @ParameterizedTest
+    @ValueSource(ints = {2, 50})
+    void noFloodPushesAStrayOutWithinAMinute(int view) {
+        decide(5);
+        one.sees(signed(new Vote(NOTARIZE, 1, view, 6, new Hash(1, 1, 1, 1)), 2));
+        for (int i = 0; i < 58 * 32; i++) {
+            one.sees(signed(nearVote(i), 2), signed(new Vote(NOTARIZE, 1, 100 + i, 6, Hash.ZERO), 2));
+            if (i % 32 == 0) world.pass(ofSeconds(1));
+        }
+
+        two.sees(signed(new Vote(NOTARIZE, 1, view, 6, new Hash(2, 2, 2, 2)), 2));
+
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    /// Each vote could have gone into a certificate in a view that then failed.
+    @Test
+    void aFloodBeyondItsAllowanceHidesNoVoteThatHonestMembersCastToo() {
+        decide(5);
+        var first = new Vote(NOTARIZE, 1, 2, 6, new Hash(1, 1, 1, 1));
+        var second = new Vote(NOTARIZE, 1, 2, 6, new Hash(2, 2, 2, 2));
+        for (int i = 0; i < 1000; i++) {
+            one.sees(signed(nearVote(i), 2));
+            two.sees(signed(nearVote(i), 2));
+        }
+        world.pass(ofMillis(500));
+
+        one.sees(signed(first, 2), signed(first, 0), signed(first, 1));
+        two.sees(signed(second, 2), signed(second, 3), signed(second, 4));
+
+        assertProvedWithinFiveSeconds("core-3 two_blocks");
+    }
+
+    /// One of 2,000 votes that conflict with no other, all near the frontier at height 5.
+    private static Vote nearVote(int number) {
+        return new Vote(NOTARIZE, 1, 1 + number / 500, 7 + number % 500, Hash.ZERO);
+    }
+
+    @Test
     void aFloodOfHarmlessNullifiesDoesNotHideTheDenial() {
         two.sees(signed(vote(FINALIZE, 1, 5), 2));
         decide(5);

@@ -102,6 +102,7 @@ class KnownStopsTest {
         Plots.assertServes(consortium);
     }
 
+    /// No design has a cure that also replaces a member with four broken links: see the journal.
     @Test
     @KnownBug("the honest member lost its seat")
     void liarsCannotEvictAMemberThatOnlyFHonestOnesCannotReach() {

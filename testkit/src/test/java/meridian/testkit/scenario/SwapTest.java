@@ -13,6 +13,7 @@ import java.util.Optional;
 import meridian.client.Status;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
+import meridian.protocol.act.Change;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Moment;
 import meridian.protocol.committee.Committee;
@@ -120,6 +121,34 @@ class SwapTest {
                 Optional.of("the seat of " + victim + " is not refilled: no standby is ready"),
                 consortium.leader().replica().membership().report().alarm());
         blinded.end();
+        consortium.within(ofSeconds(5)).awaitNextCommittee();
+    }
+
+    /// With one member down, the other two and that standby would be no quorum.
+    @Test
+    void aStandbyThatReachesTooFewMembersTakesNoSeatThatWorks() {
+        var consortium = Simulation.withSeed(1)
+                .cores(4)
+                .standbys(1)
+                .parameter(Parameter.SILENCE_MILLIS, 60_000)
+                .start();
+        List<SimNode> members = consortium.members();
+        List<SimNode> standby = List.of(consortium.node("standby-1"));
+        SimNode resting = members.getFirst();
+        members.getLast().kill();
+        var unheard = consortium.network().cutOneWay(standby, members.subList(2, 3));
+        var deaf = consortium.network().cutOneWay(members.subList(2, 3), standby);
+        var owner = consortium
+                .roster()
+                .bank(consortium.roster().requireNode(resting.name()).bank());
+
+        Plots.enact(consortium, resting, new Change.RestNode(resting.name(), true), List.of(owner));
+        consortium.runFor(ofSeconds(5));
+
+        assertEquals(members, consortium.members());
+        Plots.assertServes(consortium);
+        unheard.end();
+        deaf.end();
         consortium.within(ofSeconds(5)).awaitNextCommittee();
     }
 

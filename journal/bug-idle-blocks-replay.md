@@ -1,0 +1,16 @@
+# An idle member had three times as many blocks to replay as a busy one
+
+**Found by** a model-run test of restarts on real processes.
+
+**How it showed.** On a starved machine 6,700 idle blocks took 15 s to replay, and there could be 12,500.
+
+**Cause.** A block counts 50 towards a snapshot, and a small one costs a cold process several times that.
+
+**Fix.** A member also takes a snapshot at the first tick after 4,096 blocks, counted since its last one or since its start. That is about what
+it has between snapshots at 20,000 transfers a second. The weights stay, since state transfer prices by them.
+
+**Cost.** An idle member writes a snapshot every 14 minutes, and not every 42.
+
+This bounds the replay, and does not bring starved machines within 10 s: `KnownStopsTest` still shows that.
+
+**Test.** `SnapshotScheduleTest.anIdleMemberHasNoMoreBlocksToReplayThanABusyOne`, which failed before.
