@@ -27,8 +27,11 @@ record EpochAllowance(Deadlines deadlines, Roster roster, long nowTicks) {
 
     private static final long REPRIEVE_TICKS = 60_000;
 
+    boolean holdsBack(Bank bank) {
+        return isUsedUp(bank) && !deadlines.isAhead(reprieveOf(bank), nowTicks);
+    }
+
     boolean isUsedUp(Bank bank) {
-        if (deadlines.isAhead(reprieveOf(bank), nowTicks)) return false;
         if (deadlines.allows(nameFor(bank), BURST, REFILL_TICKS, nowTicks)) return false;
         return roster.banks().stream()
                 .sorted(Comparator.comparingLong((Bank other) -> deadlines.fullAt(nameFor(other), nowTicks))
@@ -41,7 +44,7 @@ record EpochAllowance(Deadlines deadlines, Roster roster, long nowTicks) {
     boolean allows(Move move) {
         Node leaving = roster.requireNode(move.leaving());
         Node joining = roster.requireNode(move.joining());
-        return !roster.bank(leaving.bank()).mayHoldSeat() || !isUsedUp(roster.bank(joining.bank()));
+        return !roster.bank(leaving.bank()).mayHoldSeat() || !holdsBack(roster.bank(joining.bank()));
     }
 
     Deadlines chargedTo(Bank bank) {

@@ -97,7 +97,7 @@ final class SeatRules {
         require(!(bank.suspended() && draft.hasVersion2()), "the bank of " + node.name() + " is suspended");
         if (draft.roster.isSeated(node.name())) {
             require(
-                    !draft.epochAllowance().isUsedUp(bank),
+                    !draft.epochAllowance().holdsBack(bank),
                     "the bank of " + node.name() + " has ended too many epochs");
             draft.chargeEpochTo(bank);
         }
@@ -111,7 +111,7 @@ final class SeatRules {
 
     static void reprieve(Draft draft, Act.Reprieve act) {
         Bank bank = draft.roster.requireBank(act.bank());
-        require(draft.epochAllowance().isUsedUp(bank), bank.name() + " needs no reprieve");
+        require(draft.epochAllowance().holdsBack(bank), bank.name() + " needs no reprieve");
         require(
                 act.pleas().stream()
                         .allMatch(signed -> isFor(signed.statement(), bank.name(), draft.standstills(), draft.now)),

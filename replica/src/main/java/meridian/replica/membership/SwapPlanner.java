@@ -66,7 +66,7 @@ final class SwapPlanner {
                 .map(Attestation.Signed::statement)
                 .filter(said -> roster.isSeated(said.node()) && said.isCurrent(roster, now, READY_TICKS))
                 .count();
-        return asking >= 2 * roster.committee().faults();
+        return asking >= 2L * roster.committee().faults();
     }
 
     /// The banks that lack only an epoch to fill the seat of a member that does not vote: its own, unless it is
@@ -86,7 +86,7 @@ final class SwapPlanner {
                 .flatMap(complaint -> Stream.ofNullable(roster.node(complaint.member())))
                 .filter(roster::mayHoldSeat);
         return Stream.concat(heard, roster.nodes().stream().filter(roster::isCandidate))
-                .filter(node -> allowance.isUsedUp(roster.bank(node.bank())))
+                .filter(node -> allowance.holdsBack(roster.bank(node.bank())))
                 .filter(node -> roster.isSeated(node.name())
                         || validAttestationOf(node.name(), state, now).isPresent())
                 .map(node -> roster.bank(node.bank()))

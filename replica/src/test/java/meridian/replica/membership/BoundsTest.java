@@ -127,6 +127,17 @@ class BoundsTest {
     }
 
     @Test
+    void aReprieveDoesNotKeepTheConsortiumFromRestoringTheAllowance() {
+        useUpEpochsOfNode1();
+        ledger.enact(new Act.Reprieve("B01", pleas("B01", 2, 3, 4)));
+
+        ledger.enact(ledger.approved(new Change.SuspendBank("B01", false), 10));
+
+        ledger.rekey("node-1");
+        ledger.rekey("node-1");
+    }
+
+    @Test
     void membersPleadASecondLaterForEachEpochOfDebt() {
         useUpEpochsOfNode1();
         var planner = new SwapPlanner(ledger.domain);
