@@ -18,4 +18,5 @@ wait equals the refill of six hours. With an honest standby ready the old bound 
 
 **Cost.** A new act and a new message. A key beyond the allowance takes about 25 s, since the members first find its node absent.
 
-**Tests.** `NeededEpochsTest`, whose first case failed before, and `BoundsTest`.
+**Tests.** `NeededEpochsTest`, whose first case failed before, and `BoundsTest`. On four real processes, with ledger time standing still,
+one member was wiped 14 times in a row. Its 13th and 14th keys took 26 and 28 s.

@@ -1,5 +1,6 @@
 package meridian.testkit.simulation.search;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,7 @@ import meridian.testkit.simulation.search.Counts.Measure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
     private static final int SHARE = 8;
@@ -48,6 +50,13 @@ class SeedsTest {
     @CsvFileSource(resources = "failed-liars.txt")
     void liarsThatOnceBrokeAPromiseNoLongerDo(long seed) {
         assertTrue(Plot.LIARS.run(seed).get(Measure.LIARS_LONGEST_WAIT_MS) > 0);
+    }
+
+    /// Their liars' disks were copied while a block was under way.
+    @ParameterizedTest
+    @ValueSource(longs = {365, 493})
+    void forksThatOnceDidNotComeAboutAreMadeAndProved(long seed) {
+        assertDoesNotThrow(() -> Plot.FORKS.run(seed));
     }
 
     private static void assertLongEnough(Counts counts) {

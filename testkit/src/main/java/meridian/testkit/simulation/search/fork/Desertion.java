@@ -50,9 +50,7 @@ final class Desertion {
 
     void play() {
         Consortium consortium = scene.consortium();
-        scene.await(
-                "a pause",
-                () -> consortium.height() == scene.overheard().newest().height());
+        scene.awaitPause();
         BlockHeader root = scene.overheard().newest();
         List<Puppet> puppets = scene.takeOverLiars();
         List<SimNode> honest = scene.honest();

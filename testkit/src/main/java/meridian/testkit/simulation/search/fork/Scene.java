@@ -44,6 +44,11 @@ record Scene(
         liars.forEach(Host::kill);
     }
 
+    /// Until every block that has been proposed is certified.
+    void awaitPause() {
+        await("a pause", () -> consortium.height() == overheard.newest().height());
+    }
+
     void await(String what, BooleanSupplier condition) {
         consortium.within(STEP_LIMIT).await(what, condition);
     }
