@@ -11,6 +11,7 @@ import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
@@ -68,6 +69,24 @@ class BankCannotPayTest {
         }
 
         loss.end();
+        consortium.await("it can pay", () -> spare.core().status().canPay());
+    }
+
+    @Test
+    void aWipedSpareWithNoWriterAndNoCallerIsWellOnlyOnceItHasRebuilt() {
+        SimGateway spare = bank.addSpare();
+        for (int i = 0; i < 1100; i++) consortium.awaitCertificate(bank.submit(new Operation.Cancel(bank.newId())));
+        bank.gateway().kill();
+        spare.wipe();
+        var noPages = consortium
+                .network()
+                .drop(sent -> sent.message() instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Chain);
+        spare.start();
+        consortium.runFor(ofSeconds(3));
+        assertEquals("opening", spare.core().status().problem());
+
+        noPages.end();
         consortium.await("it can pay", () -> spare.core().status().canPay());
     }
 
