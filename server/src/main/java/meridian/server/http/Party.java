@@ -17,7 +17,7 @@ final class Party {
     private final TokenBucket uploads;
     private final TokenBucket costlyCalls;
     private final long nanosPerSecond;
-    private final Map<EventLoop, TokenBucket> threadTime = new ConcurrentHashMap<>();
+    private final Map<EventLoop, ThreadShare> threadTime = new ConcurrentHashMap<>();
     private final Executor workers;
     private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
 
@@ -51,9 +51,9 @@ final class Party {
     }
 
     /// The nanoseconds that its requests may take of a thread that all parties share.
-    TokenBucket timeOn(EventLoop thread) {
+    ThreadShare timeOn(EventLoop thread) {
         return threadTime.computeIfAbsent(
-                thread, _ -> new TokenBucket(nanosPerSecond, Duration.ofMillis(20), System.nanoTime()));
+                thread, _ -> new ThreadShare(nanosPerSecond, System.nanoTime()));
     }
 
     TokenBucket costlyCalls() {

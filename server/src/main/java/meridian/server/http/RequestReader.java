@@ -35,9 +35,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// What a connection may hold undecoded as part of its seat: a read, with the TLS record before it.
     private static final int FREE_HELD_BYTES = 2 * READ_BYTES;
 
-    /// No step takes longer by itself, so the rest was a pause of the whole thread.
-    private static final long LONGEST_STEP_NANOS = 2_000_000;
-
     private final Routes routes;
     private final HttpLimits limits;
     private final Shares shares;
@@ -125,10 +122,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// For decoding, and for the handler as far as it ran here.
     private void chargeTime() {
         long now = System.nanoTime();
-        TokenBucket time = party.timeOn(channel.eventLoop());
-        time.take(Math.min(now - workingSinceNanos, LONGEST_STEP_NANOS), now);
+        long waitNanos = party.timeOn(channel.eventLoop()).took(workingSinceNanos, now);
         workingSinceNanos = now;
-        if (pauses == 0 && !isLast) pauseFor(time.nanosUntilTokens(now));
+        if (pauses == 0 && !isLast) pauseFor(waitNanos);
     }
 
     /// No refusal could overtake the answers that it waits for, so a connection that its party cannot afford is ended.
