@@ -52,8 +52,7 @@ final class Party {
 
     /// The nanoseconds that its requests may take of a thread that all parties share.
     ThreadShare timeOn(EventLoop thread) {
-        return threadTime.computeIfAbsent(
-                thread, _ -> new ThreadShare(nanosPerSecond, System.nanoTime()));
+        return threadTime.computeIfAbsent(thread, _ -> new ThreadShare(nanosPerSecond, System.nanoTime()));
     }
 
     TokenBucket costlyCalls() {
