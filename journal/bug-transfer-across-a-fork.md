@@ -13,9 +13,14 @@ state. The questions are on disk until they are answered, whatever the node prun
 
 **Test.** `LineageTest`. Two tests in `StateTransferTest` now withhold these proofs, so that they still reach the later check.
 
-**Cost.** A round trip and two small synced files for each transfer, or 2 s if no peer that is up holds the old blocks.
+**Cost.** A round trip and two small synced files for each transfer. A node that is behind all pruning stays behind while no archive is up.
 
-**Left open.** After those 2 s, or once every peer has declined, the node takes the state unchecked and may vote. Waiting
-for good would be safe, but then an archive that is down could stop a ledger without a single liar, and a fork needs more than f.
+**The rest.** At first the node took the state unchecked after 2 s, or once every peer had declined.
 
-**An independent check** found this a trade-off and no proof. Pruning nodes could keep enough hashes to answer.
+**An independent check** found that a trade-off and no proof. Now the node waits for as long as the ledger certifies blocks without it, which costs no service. Three older tests
+needed it to take an unproved state, and now show it a ledger that stands still.
+
+**What is left.** If the ledger stands still for 2 s and no peer that is up has the old blocks, it still goes ahead, because service must resume within 10 s of a quorum's return and this node may be in
+that quorum. It takes a fork by more than f, every holder of the old blocks out of reach, and a standstill, all at once, and the question stays on disk.
+
+**Rejected.** Having pruning nodes keep enough hashes to answer. The asker may be at any height, so that is 32 bytes for every block, or over 600 MB a day at the benchmark's 230 blocks a second, on nodes whose disks are meant to stay flat.

@@ -75,6 +75,7 @@ public final class Catchup implements Part {
     private final Sources sources;
     private final BlockFetcher fetcher;
     private final Participation participation;
+    private final Challenges challenges;
     private final Keeper keeper;
     private final Backfill backfill;
     private final StateTransfer transfer;
@@ -102,7 +103,8 @@ public final class Catchup implements Part {
         sources = new Sources(context, loop);
         fetcher = new BlockFetcher(context, loop, sources);
         participation = new Participation(context, loop, fetcher, voting);
-        keeper = new Keeper(context, identity);
+        challenges = new Challenges(context, loop);
+        keeper = new Keeper(context, identity, challenges);
         backfill = new Backfill(
                 context, loop, keeper, () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
         lineage = new Lineage(context);
@@ -303,12 +305,17 @@ public final class Catchup implements Part {
     }
 
     private void onBlocks(Peer.Node from, FollowMessage.Blocks blocks) {
-        if (blocks.follows()) fetcher.onBlocks(from, blocks);
-        else backfill.onBlocks(from, blocks);
+        if (blocks.follows()) {
+            fetcher.onBlocks(from, blocks);
+        } else {
+            challenges.onBlocks(from, blocks);
+            backfill.onBlocks(from, blocks);
+        }
     }
 
     private void onDeclined(Peer.Node from, FollowMessage.NoBlocks refusal) {
         fetcher.onDeclined(from, refusal);
+        challenges.onDeclined(from, refusal);
         backfill.onDeclined(from, refusal);
     }
 

@@ -9,6 +9,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.FollowMessage.Pledge;
 import meridian.protocol.message.FollowMessage.SnapshotOffer;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
 import meridian.replica.archive.ArchiveStatus;
 import meridian.replica.archive.Upkeep;
 import meridian.replica.port.Disk;
@@ -29,6 +30,7 @@ final class Keeper {
     private final BlockStore store;
     private final StorageSettings settings;
     private final Pledges pledges;
+    private final Challenges challenges;
     private final Scrubber scrubber;
     /// What applies unless the node is a watcher.
     private volatile Retention chosen = Retention.KEEP;
@@ -44,7 +46,8 @@ final class Keeper {
     private volatile @Nullable Upkeep upkeep;
     private @Nullable Pledge own;
 
-    Keeper(Context context, Signer identity) {
+    Keeper(Context context, Signer identity, Challenges challenges) {
+        this.challenges = challenges;
         this.context = context;
         this.identity = identity;
         this.scrubber = new Scrubber(context.platform().random());
@@ -117,7 +120,10 @@ final class Keeper {
     }
 
     void tick() {
-        archivedHeight = pledges.archivedHeight(context.status().roster());
+        Roster roster = context.status().roster();
+        boolean prunes = chosen == Retention.PRUNE;
+        if (prunes) roster.nodes().forEach(node -> challenges.askIfDue(node.peer(), pledges.heightOf(node)));
+        archivedHeight = pledges.archivedHeight(roster, node -> !prunes || challenges.isPassedBy(node.peer()));
         everArchivedHeight.accumulateAndGet(archivedHeight, Math::max);
         hasTicked = true;
         // Whatever the archives hold, a restart needs the blocks after a snapshot, and so does a peer that fetches it.

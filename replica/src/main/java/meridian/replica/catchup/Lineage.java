@@ -23,8 +23,9 @@ import meridian.replica.port.Disk;
 import org.jspecify.annotations.Nullable;
 
 /// Has peers prove that a fetched state descends from what this node has stored and signed, before it takes that state.
-/// If none can in time, it takes the state all the same, since the quorum may need it. The question is then on disk,
-/// and is asked until it is answered. On the snapshot loop.
+/// If none can, it waits for as long as the ledger runs without it. Once that stands still it takes the state all the
+/// same, since the quorum may need it. The question is then on disk, and is asked until it is answered. On the snapshot
+/// loop.
 final class Lineage {
     private static final System.Logger LOG = System.getLogger(Lineage.class.getName());
     private static final String FOLDER = "lineage";
@@ -61,10 +62,15 @@ final class Lineage {
     private @Nullable Jump jump;
     private boolean isLoaded;
     private int turn;
+    private long ledgerHeight;
+    private long movedNanos;
+    private long askedAllNanos;
+    private boolean hasWarned;
 
     Lineage(Context context) {
         this.context = context;
         this.loop = context.follower().snapshots().loop();
+        this.movedNanos = loop.nanoTime();
     }
 
     /// Runs `proceed` unless the state turns out to be of another branch.
@@ -79,12 +85,21 @@ final class Lineage {
         if (signed != null && !signed.equals(stored)) added |= add(signed, false, to);
         if (added) save();
         jump = new Jump(to, proceed, loop.nanoTime(), new HashSet<>());
+        askedAllNanos = loop.nanoTime();
         askForJump();
         proceedIfSettled();
     }
 
-    void tick() {
+    /// @param certifiedHeight the highest that the node has seen a certificate for
+    void tick(long certifiedHeight) {
+        if (certifiedHeight != ledgerHeight) movedNanos = loop.nanoTime();
+        ledgerHeight = certifiedHeight;
         load();
+        // Those that declined may have got the blocks since.
+        if (jump != null && isLongAgo(askedAllNanos)) {
+            askedAllNanos = loop.nanoTime();
+            jump.declined().clear();
+        }
         askForJump();
         proceedIfSettled();
         List<Peer.Node> keepers = keepers();
@@ -149,10 +164,20 @@ final class Lineage {
     private void proceedIfSettled() {
         Jump current = jump;
         if (current == null) return;
-        boolean isOverdue = loop.nanoTime() - current.sinceNanos() > WAIT_PATIENCES * context.patienceNanos();
-        if (!isOverdue && !awaited().isEmpty()) return;
-        jump = null;
-        current.proceed().run();
+        boolean isProved = open.stream().noneMatch(question -> question.later().equals(current.to()));
+        boolean isInVain = isLongAgo(current.sinceNanos()) || awaited().isEmpty();
+        if (isProved || (isInVain && isLongAgo(movedNanos))) {
+            jump = null;
+            hasWarned = false;
+            current.proceed().run();
+        } else if (isLongAgo(current.sinceNanos()) && !hasWarned) {
+            hasWarned = true;
+            LOG.log(WARNING, "the fetched state waits until a node with the old blocks proves that it follows on them");
+        }
+    }
+
+    private boolean isLongAgo(long nanos) {
+        return loop.nanoTime() - nanos > WAIT_PATIENCES * context.patienceNanos();
     }
 
     private List<Peer.Node> keepers() {

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
@@ -47,13 +48,20 @@ public final class Pledges {
             heightByArchive.put(archive.name(), pledge.height());
     }
 
+    /// Zero if it has pledged nothing.
+    long heightOf(Node archive) {
+        return heightByArchive.getOrDefault(archive.name(), 0L);
+    }
+
     /// The highest height that core or standby nodes of 2f+1 different banks have pledged, of which f+1 are honest.
-    public long archivedHeight(Roster roster) {
+    ///
+    /// @param counts which archives' pledges are believed
+    public long archivedHeight(Roster roster, Predicate<Node> counts) {
         var heightByBank = new TreeMap<Integer, Long>();
         for (Node node : roster.nodes()) {
             Role role = roster.roleOf(node);
             if (role != Role.CORE && role != Role.STANDBY) continue;
-            heightByBank.merge(node.bank(), heightByArchive.getOrDefault(node.name(), 0L), Math::max);
+            heightByBank.merge(node.bank(), counts.test(node) ? heightOf(node) : 0, Math::max);
         }
         return heightByBank.values().stream()
                 .sorted(Comparator.reverseOrder())

@@ -134,7 +134,7 @@ final class StateTransfer {
     void tick() {
         Phase phase = context.status().phase();
         if (phase == Phase.DIVERGED || !context.follower().blocks().isOpen()) return;
-        lineage.tick();
+        lineage.tick(fetcher.target().height());
         if (!lookedForDraft) resume();
         if (phase == Phase.FOLLOWING) measureReplay(context.status());
         if (phase != Phase.LOADING) loadIfQuicker(null);

@@ -43,7 +43,8 @@ class KnownLostBlocksTest {
             archive.start();
         }
 
-        // A running gateway remembers its recent receipts.
+        // A running gateway remembers its recent receipts, and a node the blocks that it has last unpacked.
+        pruners.forEach(SimNode::restart);
         bank.gateway().restart();
         consortium.awaitService();
 

@@ -4,24 +4,27 @@ import static java.time.Duration.ofSeconds;
 import static meridian.testkit.catchup.Stories.advance;
 import static meridian.testkit.catchup.Stories.busy;
 import static meridian.testkit.catchup.Stories.plan;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.EvidenceMessage;
+import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.FollowMessage.Trace;
 import meridian.protocol.message.Message;
 import meridian.replica.audit.Alarm;
 import meridian.replica.port.Disk;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.network.Envelope;
+import meridian.testkit.simulation.network.Interference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +49,7 @@ class LineageTest {
         SimNode misled = misled(false);
         var unanswered = consortium.network().alter(LineageTest::withoutTraces);
         misled.start();
-        consortium.await("the state", () -> misled.height() > 200);
+        takeUnproved(consortium, misled);
         misled.cutPower();
         misled.start();
         consortium.runFor(ofSeconds(1));
@@ -56,13 +59,40 @@ class LineageTest {
     }
 
     @Test
-    @KnownBug("it took the state of another branch")
     void norDoesItWhileNoPeerCanTraceItsBlocks() {
         SimNode misled = misled(false);
         consortium.network().alter(LineageTest::withoutTraces);
         misled.start();
         assertTrue(
                 !consortium.runUntil(ofSeconds(5), () -> misled.height() > 200), "it took the state of another branch");
+    }
+
+    @Test
+    void anHonestNodeThatHasWaitedGoesOnOnceAPeerCanTraceThem() {
+        SimNode late = consortium.node("standby-3");
+        advance(consortium, 30);
+        late.kill();
+        advance(consortium, 1500);
+        var unanswered = consortium.network().alter(LineageTest::withoutTraces);
+        consortium.network().drop(sent -> sent.isTo(late) && sent.carries(Blocks.class));
+        late.start();
+        assertFalse(consortium.runUntil(ofSeconds(5), () -> late.height() > 200));
+        unanswered.end();
+        consortium.within(ofSeconds(3)).await("the state", () -> late.height() > 200);
+    }
+
+    /// Shows the node a ledger that stands still, so that it takes a state that nobody has proved to it.
+    static void takeUnproved(Consortium consortium, SimNode node) {
+        var first = new ArrayList<Offer>();
+        Interference still = consortium.network().alter(sent -> {
+            if (!sent.isTo(node)) return List.of(sent.message());
+            if (!(sent.message() instanceof Offer offer))
+                return sent.message() instanceof FollowMessage ? List.of(sent.message()) : List.of();
+            if (first.isEmpty()) first.add(offer);
+            return List.of(new Offer(offer.handovers(), first.getFirst().newest(), offer.snapshots(), null));
+        });
+        consortium.within(ofSeconds(5)).await("the state", () -> node.height() > 200);
+        still.end();
     }
 
     /// As if every peer had dropped the old blocks.

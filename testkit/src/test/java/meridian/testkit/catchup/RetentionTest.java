@@ -12,14 +12,19 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import meridian.protocol.message.FollowMessage.Blocks;
+import meridian.protocol.message.FollowMessage.NoBlocks;
 import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.FollowMessage.Pledge;
 import meridian.protocol.roster.Role;
+import meridian.protocol.wire.Bytes;
 import meridian.replica.storage.StorageSettings.Retention;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RetentionTest {
     @Test
@@ -44,6 +49,48 @@ class RetentionTest {
         retain(consortium.node("standby-3"), Retention.ARCHIVE);
         consortium.await("pruning", () -> oldestOf(pruner) > 1);
         assertTrue(oldestOf(pruner) <= pruner.replica().catchup().status().archivedHeight() + 1);
+    }
+
+    enum Breakage {
+        DECLINES,
+        SENDS_OTHER_BYTES,
+        IS_SILENT
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPledgeCountsOnlyWhileItsArchiveShowsItsBlocks(Breakage breakage) {
+        Consortium consortium = busy(plan(36).standbys(4));
+        SimNode pruner = consortium.node("standby-4");
+        SimNode broken = consortium.node("standby-3");
+        consortium
+                .nodes(Role.STANDBY)
+                .forEach(node -> retain(node, node.equals(pruner) ? Retention.PRUNE : Retention.ARCHIVE));
+        consortium.within(ofSeconds(30)).await("pledges", () -> archivedHeightOf(pruner) > 0);
+
+        var fault = consortium.network().alter(sent -> {
+            if (!sent.isFrom(broken) || !(sent.message() instanceof Blocks old) || old.follows())
+                return List.of(sent.message());
+            return switch (breakage) {
+                case DECLINES -> List.of(new NoBlocks(old.first(), false));
+                case SENDS_OTHER_BYTES ->
+                    List.of(new Blocks(
+                            old.first(), false, false, List.of(), List.of(new Bytes(new byte[9])), old.anchor()));
+                case IS_SILENT -> List.of();
+            };
+        });
+        consortium.within(ofSeconds(35)).await("the pledge to lapse", () -> archivedHeightOf(pruner) == 0);
+        consortium.runFor(ofSeconds(1));
+        long oldest = oldestOf(pruner);
+        consortium.runFor(ofSeconds(12));
+        assertEquals(oldest, oldestOf(pruner));
+
+        fault.end();
+        consortium.await("pruning", () -> oldestOf(pruner) > oldest);
+    }
+
+    private static long archivedHeightOf(SimNode node) {
+        return node.replica().catchup().status().archivedHeight();
     }
 
     @Test

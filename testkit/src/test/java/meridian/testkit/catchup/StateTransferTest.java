@@ -20,6 +20,7 @@ import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Chunk;
 import meridian.protocol.message.FollowMessage.Manifest;
+import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.FollowMessage.WantChunk;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -231,10 +232,13 @@ class StateTransferTest {
         SimNode misled = emptied(consortium, "standby-3");
         misled.distrust();
         misled.restore(branch.node("standby-3").disk().copy());
+        // The others must not see the fork and halt.
+        consortium.nodes().forEach(node -> consortium.checker().distrust(node.name()));
+        consortium.network().drop(sent -> sent.isFrom(misled) && sent.carries(Offer.class));
         consortium.network().alter(LineageTest::withoutTraces);
         Interference noBlocks = withholdBlocks(consortium, misled);
         misled.start();
-        consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
+        LineageTest.takeUnproved(consortium, misled);
         noBlocks.end();
 
         consortium.await(
@@ -262,7 +266,7 @@ class StateTransferTest {
         consortium.network().alter(LineageTest::withoutTraces);
         Interference noBlocks = withholdBlocks(consortium, misled);
         misled.start();
-        consortium.within(ofSeconds(5)).await("the state", () -> misled.height() > 200);
+        LineageTest.takeUnproved(consortium, misled);
         noBlocks.end();
 
         consortium.await(
