@@ -19,6 +19,7 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.proof.EpochChain;
@@ -177,6 +178,15 @@ class RestartSignaturesTest {
         });
         assertThrows(MalformedException.class, () -> follower.adopt(restart));
         assertFalse(follower.epochs().wasRestartedSince(1));
+
+        consortium.hosts().stream().filter(host -> !host.isUp()).forEach(Host::start);
+        consortium.awaitService();
+        consortium.runFor(ofSeconds(1));
+        var gateway = consortium.bank(0).gateway().core();
+        gateway.receive(liar.peer(), new ClientMessage.Epochs(restart));
+        consortium.runFor(ofSeconds(1));
+        var known = consortium.bank(0).awaitRead(each -> each.core().epochs(ofSeconds(1)));
+        assertFalse(known.wasRestartedSince(1), "a gateway follows it");
     }
 
     /// @param keepsKey whether the liar reports from a copy of its folder, and so keeps its voting key
