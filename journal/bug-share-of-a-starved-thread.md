@@ -11,3 +11,7 @@
 **Test.** `ThreadShareTest`. That case of the drill then had 39 ms in calm and 68 ms beside the flood. The load average had fallen to 60, so one run does not show how much of that is the fix.
 
 **Cost.** A busy bank on a starved host is read more slowly, unless its process serves no other.
+
+**The drill still fails.** A whole run after the fix, at a load average of about 40, had no failed payment or health check. Thirteen cases kept within twice the calm p99. `many-elements` had 19.1 and 38.3 ms,
+and `waiting-headers` 23.1 and 48.2 ms. Calm spans ranged from 18 to 39 ms, so that run cannot tell the product from the machine. But `large-bodies` and `flood-with-token` were near the limit too, and all four make much
+garbage or work, so a real cost of nearly twice is likely. It has not been run on quiet cores.
