@@ -1,18 +1,24 @@
-# One bank can add 200 GB a day to every node's disk
+# One bank could add 200 GB to every node's disk at once
 
-**Found by** reading the manual's own limits. Nothing was changed, and this is the argument.
+**Found by** reading the manual's own limits. It was first argued to have no cure, and an independent check found that the argument showed only that an endless history needs endless room.
 
-No default can keep a finite disk from filling. Each of the three ways breaks something that matters more.
+**Cause.** A bank's share of the log was a bucket that held a whole day. So a disk with less than 200 GB free could be filled as fast as the ledger runs, before any alert on its growth could be heeded.
+
+**Fix.** The bucket holds an eighth of a day, 25 GB by default, and fills at the same rate (`LogShares.burstBytes`). Execution only counts the bytes, so no old block replays differently.
+It is no smaller because a bank is protected from a censor only while it has 8.6 GB left.
+
+**Test.** `LogShareTest.aBankCannotAddMostOfADaysShareOfTheLogAtOnce`. The other tests of the share set a day's share eight times as large, and assert the same bytes as before.
+
+**Cost.** A bank that alone sends more than its even rate is held after 25 GB more, and not after 200.
+
+**Left.** After the burst a bank still adds 2.3 MB a second, and every bank may do the same. No default can keep a finite disk from filling at that pace:
 
 | Default | Why not |
 |---|---|
-| A lower `bank_bytes_per_day` | The ledger must sustain 20,000 transfers a second, which is about 90 GB a day, and bursts of 60,000. Any one bank may be the sender, and its own transfers between its own accounts look like any others. A bound below that refuses honest load, and any bound above zero only moves the day |
+| A lower `bank_bytes_per_day` | The ledger must sustain 20,000 transfers a second, which is about 90 GB a day, and bursts of 60,000. Any one bank may be the sender, and its own transfers between its own accounts look like any others |
 | Nodes drop old blocks | Receipts, feeds and a gateway's rebuild need them. They may go only once others have promised to keep them, which is `prune`, and the archives' disks or stores then grow in the same way |
 | An object store | It is outside the node, and no default can name one |
 
-What is left is to fail safely and with notice, and that holds. A node stops before its disk is full, loses nothing, and goes on when it has room. `seconds_left` and its alert follow the
-last day's growth. The consortium can lower the bound or suspend the bank. With an object store, or with five archives, a member's disk stays flat.
+A node stops before its disk is full, loses nothing, and goes on when it has room. The consortium can lower the bound or suspend the bank.
 
-The one thing that a design could narrow is the burst: a bank may spend a day's bytes at once, so the notice can be as short as that takes. A disk with less than 200 GB free can be filled within it.
-
-**An independent check** found that this shows only that an endless history needs endless room. A smaller burst, a bound across all banks, or throttling when a quorum's disks run low would each do better. So it is open.
+**Not tried.** A bound across all banks, and throttling when a quorum's disks run low. Both need a rule for whose payments wait.

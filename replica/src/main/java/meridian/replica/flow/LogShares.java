@@ -24,6 +24,9 @@ public final class LogShares {
     /// owed.
     private static final long TRAILING_BATCHES = 4L * Limits.WINDOW_BATCHES;
 
+    /// A bank may be this part of a day's share ahead of its even rate.
+    private static final int BURSTS_PER_DAY = 8;
+
     private record Share(long sequence, long leftBytes) {}
 
     private final BitSet reported = new BitSet();
@@ -82,6 +85,13 @@ public final class LogShares {
 
     private static long leftBytes(BankState bank, Roster roster, long timeMillis) {
         long bytesPerDay = roster.parameters().get(Parameter.BANK_BYTES_PER_DAY);
-        return bytesPerDay - bank.usage().log().bytesAt(timeMillis, bytesPerDay);
+        return burstBytes(bytesPerDay) - bank.usage().log().bytesAt(timeMillis, bytesPerDay);
+    }
+
+    /// The most that a bank may add at once. Where the share has room for a bank to be owed its batches, so has this.
+    public static long burstBytes(long bytesPerDay) {
+        long neverOwed = TRAILING_BATCHES * Batch.MAX_SIZE_BYTES;
+        long least = bytesPerDay > neverOwed ? Math.min(bytesPerDay, 2 * neverOwed) : 0;
+        return Math.max(least, bytesPerDay / BURSTS_PER_DAY);
     }
 }

@@ -16,7 +16,8 @@ import meridian.replica.pool.Batches;
 import org.junit.jupiter.api.Test;
 
 class LogSharesTest {
-    private static final long SHARE = Parameter.BANK_BYTES_PER_DAY.byDefault();
+    private static final long PER_DAY = Parameter.BANK_BYTES_PER_DAY.byDefault();
+    private static final long SHARE = PER_DAY / 8;
     private static final long LARGEST = Batch.MAX_SIZE_BYTES;
 
     private final Roster roster = Consortium.anyRoster();
@@ -48,9 +49,15 @@ class LogSharesTest {
     @Test
     void aShareComesBackEvenlyAndAnOverdraftIsPaidOffFirst() {
         assertFalse(after(SHARE, 1000).isUsedUp(0));
-        assertTrue(after(2 * SHARE, 86_399_000).isUsedUp(0));
-        assertFalse(after(2 * SHARE, 86_401_000).isUsedUp(0));
-        assertEquals(0, new LogUsage(SHARE, 0).bytesAt(Long.MAX_VALUE, SHARE));
+        assertTrue(after(SHARE + PER_DAY, 86_399_000).isUsedUp(0));
+        assertFalse(after(SHARE + PER_DAY, 86_401_000).isUsedUp(0));
+        assertEquals(0, new LogUsage(PER_DAY, 0).bytesAt(Long.MAX_VALUE, PER_DAY));
+    }
+
+    @Test
+    void aSmallerShareLeavesABankItsProtectionFromACensor() {
+        assertEquals(12_000_000_000L, LogShares.burstBytes(12_000_000_000L));
+        assertTrue(LogShares.burstBytes(40_000_000_000L) > 17_000_000_000L);
     }
 
     private LogShares after(long usedBytes, long timeMillis) {

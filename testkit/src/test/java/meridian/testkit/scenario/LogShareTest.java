@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /// A bank's share of the log binds it whoever helps it, and gives it no hold on an honest leader.
 class LogShareTest {
+    /// What it may add at once, which is an eighth of a day's.
     private static final int SHARE_BYTES = 1 << 20;
     private static final int BATCH_TRANSFERS = 1000;
     private static final Reference LONG_REFERENCE = Reference.of(new byte[Reference.MAX_BYTES]);
@@ -40,7 +41,7 @@ class LogShareTest {
     private final Consortium consortium = Simulation.withSeed(1)
             .cores(4)
             .banks(3)
-            .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, SHARE_BYTES)))
+            .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, 8 * SHARE_BYTES)))
             .start();
     private final RogueGateway greedy = consortium.turnRogue(consortium.bank(2));
     private final ChainHead start = consortium.chain().headOf(greedy.bank());
@@ -81,6 +82,17 @@ class LogShareTest {
         assertStoredBelow(SHARE_BYTES + batchBytes);
         assertEquals(1, consortium.view());
         Plots.assertServes(consortium);
+    }
+
+    @Test
+    void aBankCannotAddMostOfADaysShareOfTheLogAtOnce() {
+        consortium.runFor(ofMillis(200));
+        for (Batch batch : batches(250)) {
+            greedy.submit(batch, consortium.members());
+            consortium.runFor(ofMillis(40));
+        }
+
+        assertStoredBelow(SHARE_BYTES + batchBytes);
     }
 
     @Test
