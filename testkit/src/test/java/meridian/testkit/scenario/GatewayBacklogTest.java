@@ -70,7 +70,7 @@ class GatewayBacklogTest {
     void aBankThatHasUsedUpItsShareOfTheLogWaitsForMoreAndHoldsUpNoOther() {
         int shareBytes = 86_400;
         Consortium limited = Simulation.withSeed(7)
-                .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, 8 * shareBytes)))
+                .tuned(tuning -> tuning.with(tuning.parameters().with(Parameter.BANK_BYTES_PER_DAY, 8L * shareBytes)))
                 .start();
         SimBank greedy = limited.bank(0);
         var payments = new ArrayList<Payment>();
