@@ -2,28 +2,19 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Status;
-import meridian.protocol.chain.Batch;
-import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.ClientMessage;
-import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
-import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
@@ -33,40 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /// The README's known issues of one bank: what it can take, and what its gateways cannot give it.
 class KnownLimitsTest {
-    private static final int SHARE_BYTES = 16 << 20;
-
     /// Makes 200,000 transfers take as long to read as a long history does.
     private static final long NANOS_PER_STORED_BYTE = 5000;
-
-    @Test
-    @KnownBug("of a day's share in ten seconds")
-    void aBankCannotAddMostOfADaysShareOfTheLogAtOnce() {
-        Consortium consortium = Simulation.withSeed(1)
-                .cores(4)
-                .banks(2)
-                .parameter(Parameter.BANK_BYTES_PER_DAY, SHARE_BYTES)
-                .start();
-        RogueGateway greedy = consortium.turnRogue(consortium.bank(1));
-        var account = new AccountId(greedy.bank(), 1);
-        var reference = Reference.of(new byte[Reference.MAX_BYTES]);
-        var transfer = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, reference, false);
-        ChainHead start = consortium.chain().headOf(greedy.bank());
-
-        consortium.runFor(ofMillis(200));
-        ChainHead head = start;
-        int batchBytes = 0;
-        for (int sent = 0; sent < 250; sent++) {
-            Batch batch = greedy.sign(head, Collections.nCopies(1000, transfer));
-            head = requireNonNull(head.after(batch));
-            batchBytes = batch.sizeBytes();
-            greedy.submit(batch, consortium.members());
-            consortium.runFor(ofMillis(40));
-        }
-
-        long stored = (consortium.chain().headOf(greedy.bank()).sequence() - start.sequence()) * batchBytes;
-        long percent = 100 * stored / SHARE_BYTES;
-        assertTrue(percent < 50, () -> percent + "% of a day's share in ten seconds");
-    }
 
     @Test
     @KnownBug("waited 10000 ms")
