@@ -20,7 +20,8 @@ public record Enactment(Moment at, Deed deed) implements Writable {
                 .with(2, Rekeyed.class, in -> new Rekeyed(Names.read(in), PublicKey.read(in)))
                 .with(3, Convicted.class, in -> new Convicted(Names.read(in), PublicKey.read(in)))
                 .with(4, Governed.class, in -> new Governed(Proposal.read(in), in.u16()))
-                .with(5, Restarted.class, in -> new Restarted(in.list(Committee.MAX_SIZE, Names::read)));
+                .with(5, Restarted.class, in -> new Restarted(in.list(Committee.MAX_SIZE, Names::read)))
+                .with(6, Safeguarded.class, in -> new Safeguarded(in.u16()));
 
         String describe();
     }
@@ -85,6 +86,18 @@ public record Enactment(Moment at, Deed deed) implements Writable {
         @Override
         public void write(Writer out) {
             out.list(members, Writer::text);
+        }
+    }
+
+    public record Safeguarded(int approvals) implements Deed {
+        @Override
+        public String describe() {
+            return "the members raise funding_approvals to " + approvals + ", over a third of the banks";
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u16(approvals);
         }
     }
 

@@ -50,6 +50,7 @@ final class Founding {
     private final Function<String, Location> locations;
 
     Founding(
+            int rulesVersion,
             int cores,
             int standbys,
             int watchers,
@@ -66,7 +67,9 @@ final class Founding {
         for (List<NodePlan> nodes : plans) foundBank(nodes, dice);
         balances = openAccounts(payingBanks);
         var descriptions = secrets.stream().map(BankSecrets::description).toList();
-        genesis = Genesis.found("EUR", 2, balances.state(), parameters, descriptions, scheme);
+        var founders = Genesis.found("EUR", 2, balances.state(), parameters, descriptions, scheme)
+                .founders();
+        genesis = new Genesis(rulesVersion, "EUR", 2, balances.state(), parameters, founders);
         domain = genesis.domain(scheme);
     }
 

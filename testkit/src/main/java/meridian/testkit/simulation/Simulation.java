@@ -2,6 +2,7 @@ package meridian.testkit.simulation;
 
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.invariant.Checker;
@@ -21,6 +22,7 @@ import meridian.testkit.simulation.network.SimNetwork;
 /// ```
 public final class Simulation {
     private final long seed;
+    private int rulesVersion = Genesis.LATEST_RULES;
     private int cores = 4;
     private int standbys;
     private int watchers;
@@ -35,6 +37,12 @@ public final class Simulation {
 
     public static Simulation withSeed(long seed) {
         return new Simulation(seed);
+    }
+
+    /// The version that the ledger is founded on.
+    public Simulation rules(int version) {
+        rulesVersion = version;
+        return this;
     }
 
     /// Any 3f+1.
@@ -84,7 +92,8 @@ public final class Simulation {
     public Consortium found() {
         var dice = new Dice(seed);
         var scheduler = new Scheduler();
-        var founding = new Founding(cores, standbys, watchers, banks, tuning.parameters(), locations, dice.fork());
+        var founding = new Founding(
+                rulesVersion, cores, standbys, watchers, banks, tuning.parameters(), locations, dice.fork());
         var network = new SimNetwork(scheduler, dice.fork());
         Checker checker = founding.newChecker();
         network.tap(checker);
