@@ -19,3 +19,8 @@ searches.
 **Not chosen.** Each id is a hash of the identifiers and a place, and 1.0.0 stored neither, so a place can only be
 tried. A file may have a million, and trying all would cost that for every such payment. Searching by accounts and
 amount finds last month's standing order too.
+
+A second look found no affordable cure either. The search can be kept to transactions whose accounts and amount 1.0.0
+paid under some derived id, but that takes a new index of all its blocks, without which nothing could be paid, and then
+a million hashes for every standing order. Keeping it to messages from before the upgrade misses a file that was made
+again, which is how a twin comes to move. Both were weighed by argument, and not built.
