@@ -27,7 +27,8 @@ public sealed interface Act extends Writable {
                 .with(5, Restart.class, in -> new Restart(in.list(Committee.MAX_SIZE, Restart.Seat::read)))
                 .with(6, DatedVotingKey.class, DatedVotingKey::read)
                 .with(7, Standstill.class, in -> new Standstill(Word.readAll(in, Wait::read)))
-                .with(8, Reprieve.class, in -> new Reprieve(Names.read(in), Word.readAll(in, Plea::read)));
+                .with(8, Reprieve.class, in -> new Reprieve(Names.read(in), Word.readAll(in, Plea::read)))
+                .with(9, Safeguard.class, in -> new Safeguard(Word.readAll(in, Concern::read)));
 
         private Encoding() {}
     }
@@ -129,6 +130,14 @@ public sealed interface Act extends Writable {
         @Override
         public void write(Writer out) {
             out.text(bank).list(pleas);
+        }
+    }
+
+    /// Under version 1 of the rules, raises `funding_approvals` to over a third of the banks.
+    record Safeguard(List<Word.Signed<Concern>> concerns) implements Act {
+        @Override
+        public void write(Writer out) {
+            out.list(concerns);
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Complaint;
+import meridian.protocol.act.Concern;
 import meridian.protocol.act.Moment;
 import meridian.protocol.act.Plea;
 import meridian.protocol.act.ProvenKey;
@@ -83,6 +84,7 @@ public final class Membership implements Part {
     private final Askers askers = new Askers();
     private final Words<Wait> waits = new Words<>();
     private final Words<Plea> pleas = new Words<>();
+    private final Words<Concern> concerns = new Words<>();
     /// At most one unread attestation from each node, however fast it sends them.
     private final Map<String, Attestation.Signed> unread = Collections.synchronizedSortedMap(new TreeMap<>());
 
@@ -119,6 +121,7 @@ public final class Membership implements Part {
         }
         if (message instanceof MembershipMessage.Waited(var signed)) waits.add(name, signed);
         if (message instanceof MembershipMessage.Pleaded(var signed)) pleas.add(name, signed);
+        if (message instanceof MembershipMessage.Concerned(var signed)) concerns.add(name, signed);
     }
 
     /// Call from one thread, after each block and after loading a state.
@@ -195,6 +198,7 @@ public final class Membership implements Part {
             received.forEach(planner::add);
             pursueSwap(now, complaints);
             if (ticks % TICKS_PER_ROUND == 0) refillAllowances(now);
+            if (ticks % TICKS_PER_ROUND == 0) safeguardFunding(now);
         } else {
             report = SeatReport.CALM;
             answerAsStandby(now, received);
@@ -215,6 +219,16 @@ public final class Membership implements Part {
                     waits.enough(now.state().standstills()::isNews, longestFirst, now.state())
                             .ifPresent(enough -> offer(new Act.Standstill(enough).toBytes(), now.roster()));
                 });
+    }
+
+    private void safeguardFunding(Current now) {
+        if (!SafeguardRules.isWanted(
+                now.roster(), now.state().rules().at(now.next().height()))) return;
+        var signed = Word.Signed.by(identity, new Concern(self, now.epoch()), domain);
+        concerns.add(self, signed);
+        network.broadcast(members(now.roster()), new MembershipMessage.Concerned(signed));
+        concerns.enough(_ -> true, Comparator.comparing(Concern::node), now.state())
+                .ifPresent(enough -> offer(new Act.Safeguard(enough).toBytes(), now.roster()));
     }
 
     private void pleadFor(List<String> banks, Current now) {

@@ -166,6 +166,7 @@ public final class MembershipState implements Writable {
             case Act.Conviction conviction -> SeatRules.convict(draft, conviction);
             case Act.Governance governance -> GovernanceRules.govern(draft, governance);
             case Act.Restart restart -> SeatRules.restart(draft, restart);
+            case Act.Safeguard safeguard -> SafeguardRules.safeguard(draft, safeguard);
             case Act.Standstill standstill -> {
                 draft.allowances = standstills().refilled(standstill, roster, draft.now, domain);
                 yield null;

@@ -51,14 +51,14 @@ class FundingTest {
         assertEquals(Outcome.APPLIED, bench.run(0, funding(Kind.ISSUE, account)));
     }
 
-    /// Old blocks must replay as they did, so this holds until the banks switch the rules.
+    /// The members have raised the parameter by now, but treasury keys come only with the switch.
     @Test
-    @KnownBug("three payment keys created money")
+    @KnownBug("payment keys created money")
     void aLedgerThatTheFirstReleaseFoundedIsAsSafeBeforeItsSwitch() {
-        bench = ledger(1, 30, Parameters.defaults().with(Parameter.FUNDING_APPROVALS, 3));
-        for (int bank = 0; bank < 3; bank++) bench.run(bank, approval());
+        bench = ledger(1, 30, Parameters.defaults().with(Parameter.FUNDING_APPROVALS, 11));
+        for (int bank = 0; bank < 11; bank++) bench.run(bank, approval());
 
-        assertEquals(Outcome.NOT_APPROVED, issue(), "three payment keys created money");
+        assertEquals(Outcome.NOT_APPROVED, issue(), "payment keys created money");
     }
 
     @Test
