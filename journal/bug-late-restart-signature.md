@@ -18,6 +18,8 @@
 
 **What no design can do.** Suppose that more than f members stay away, and the banks say with `--void-lost-blocks` that they are gone. If they come back, they and f liars are a quorum that shares no honest party with the signers. To the signers that is the same as members that are lost, for which the ceremony exists, and to those members it is the same as f others being down, in which they must go on. So both can certify. The restart wins, and the banks that stayed away lose what they were told. No signer is among them.
 
+**What an independent check found.** That argument misses two designs: gateways that believe a certificate only once n - q + 1 + f banks have acknowledged it, or only under those banks' lease. So it does not show that no design can keep the promise. Neither is built.
+
 **Not chosen.** An expiry: a verifier has no clock that it can trust, and the liar can sign in time and show it late. Letting signers take their word back by a later statement: whoever has not seen it follows the restart. A second round of signatures: the liar holds back in the last round, whichever that is.
 
 **Test.** `RestartSignaturesTest` in the simulator, and `CallOffTest` on real processes. The test that showed the bug had two signers go on, which they no longer can, so these replace it.

@@ -14,6 +14,8 @@
 
 **What no design can do.** To a bank that has lost all its data, the old key and the new look alike until someone shows it the change. If all who vouch for a plan lie, and with the stolen key they are more than f, it can be misled. Its wiped node learns the change from any honest one that it reaches. Offline `verify` is in the same position.
 
+**What an independent check found.** That argument misses a design in which a change of key is complete only once n - q + 1 + f banks have stored it, where q of the n banks must sign a restart. So it does not show that no design can keep the promise. That design is not built.
+
 **Test.** `RestartSignaturesTest.aNodeThatHasExecutedAChangeOfGovernanceKeyRefusesARestartThatNeedsTheOldKey`.
 
 **Cost.** A bank that was admitted, or changed its key, in blocks that only the reports hold counts as absent. If dishonest signers replace their keys on an abandoned branch, a node on it may not follow the restart until it is emptied.
