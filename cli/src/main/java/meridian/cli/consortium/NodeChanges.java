@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
@@ -18,13 +19,13 @@ import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
 import meridian.cli.layout.BankFolder;
 import meridian.node.NodeSettings;
+import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
-import meridian.protocol.roster.Node;
-import meridian.protocol.roster.Roster;
+import meridian.replica.membership.MembershipState;
 import meridian.transport.process.DurableFiles;
 
 /// Changes a node's identity key or address, on the ledger and in its files.
@@ -72,7 +73,8 @@ final class NodeChanges {
         Signer fresh = key.next();
         switchOver(
                 new Change.ReplaceNodeKey(node.name(), ProvenKey.of(fresh, node.name(), own.domain())),
-                listed -> listed.identityKey().equals(fresh.key()),
+                (_, state) ->
+                        state.roster().requireNode(node.name()).identityKey().equals(fresh.key()),
                 key::adoptOnTrial,
                 key::undo);
         key.confirm();
@@ -93,8 +95,8 @@ final class NodeChanges {
         if (next.port() != before().listen().port()) Ports.requireFree(next.port());
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
-        switchOver(
-                change, listed -> listed.address().equals(to), () -> listenOn(next), () -> listenOn(before.listen()));
+        // Only this act counts: a node that is behind may list the address from before its last move.
+        switchOver(change, OwnNodes::isEnacted, () -> listenOn(next), () -> listenOn(before.listen()));
         DurableFiles.delete(unfinished);
     }
 
@@ -112,17 +114,18 @@ final class NodeChanges {
                 Json.toBytes(Json.parse(Files.readAllBytes(file)).asObject().put("listen", address.toString())));
     }
 
-    private void switchOver(Change.Own change, Predicate<Node> isDone, Edit edit, Edit undo)
+    private void switchOver(
+            Change.Own change, BiPredicate<Act.Governance, MembershipState> isDone, Edit edit, Edit undo)
             throws IOException, InterruptedException {
-        Predicate<Roster> isInForce = roster -> isDone.test(roster.requireNode(node.name()));
+        Act.Governance act = own.signed(change);
+        Predicate<MembershipState> isInForce = state -> isDone.test(act, state);
         boolean wasRunning = new Processes(cluster).find(node).isPresent();
         if (wasRunning) new Processes(cluster).requireRestartable(node);
         try (var nodes = new OwnNodes(cluster)) {
-            boolean isPrinted = !isInForce.test(OwnNodes.stateOf(cluster).roster())
-                    && nodes.enactWithin(BEFORE_CUT_OFF, own.signed(change));
+            boolean isPrinted = !isInForce.test(OwnNodes.stateOf(cluster)) && nodes.enactWithin(BEFORE_CUT_OFF, act);
             edit.make();
             if (wasRunning) restart();
-            if (nodes.awaitRoster(isInForce)) {
+            if (nodes.awaitState(isInForce)) {
                 if (!isPrinted) Terminal.out().println("in force: " + change.describe());
                 return;
             }

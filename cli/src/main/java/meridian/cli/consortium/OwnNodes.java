@@ -84,8 +84,7 @@ public final class OwnNodes implements AutoCloseable {
     /// Returns whether it was seen to take effect. A refusal fails the command.
     boolean enactWithin(Duration limit, Act.Governance act) throws InterruptedException {
         offer(newest().node(), act);
-        Optional<Enactment> done = await(
-                        limit, state -> enactmentOf(act, state).isPresent(), node -> offerAgain(node, act))
+        Optional<Enactment> done = await(limit, state -> isEnacted(act, state), node -> offerAgain(node, act))
                 .flatMap(reading -> enactmentOf(act, reading.state()));
         done.ifPresent(enactment -> Terminal.out()
                 .println("at height " + enactment.at().height() + ": "
@@ -104,7 +103,11 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     boolean awaitRoster(Predicate<Roster> condition) throws InterruptedException {
-        return await(PATIENCE, state -> condition.test(state.roster()), _ -> {}).isPresent();
+        return awaitState(state -> condition.test(state.roster()));
+    }
+
+    boolean awaitState(Predicate<MembershipState> condition) throws InterruptedException {
+        return await(PATIENCE, condition, _ -> {}).isPresent();
     }
 
     @Override
@@ -143,6 +146,10 @@ public final class OwnNodes implements AutoCloseable {
         } catch (CommandFailure refusal) {
             if (enactmentOf(act, newest().state()).isEmpty()) throw refusal;
         }
+    }
+
+    static boolean isEnacted(Act.Governance act, MembershipState state) {
+        return enactmentOf(act, state).isPresent();
     }
 
     private static Optional<Enactment> enactmentOf(Act.Governance act, MembershipState state) {

@@ -20,8 +20,10 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Roster;
+import meridian.testkit.KnownBug;
 import meridian.testkit.TestPorts;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,25 @@ class RunAgainTest {
     }
 
     @Test
+    @KnownBug("revoked the key that the gateway signs with")
+    void aRotationRevokesNoKeyThatAGatewayStillReadsFromItsFormerFile() throws Exception {
+        PublicKey held = KeyFile.read(dir.resolve("banks/B04/payment.key")).key();
+        Path settings = cluster().settingsOf(cluster().process("gateway-1"));
+        String usual = Files.readString(settings);
+        DurableFiles.copy(dir.resolve("banks/B04/payment.key"), dir.resolve("former.key"));
+        Files.writeString(settings, usual.replace("banks/B04/payment.key", "former.key"));
+        try {
+            restartGateway();
+            Files.writeString(settings, usual);
+            var _ = exitCode("bank rotate-key payment --bank B04");
+            assertTrue(roster().requireBank("B04").mayPay(held), "it revoked the key that the gateway signs with");
+        } finally {
+            Files.writeString(settings, usual);
+            restartGateway();
+        }
+    }
+
+    @Test
     void aNodeThatListensOnOneInterfaceMovesToItsNewPortThere() throws Exception {
         run("bank move core-2 localhost:" + (basePort + 32));
         listenOn("core-2", new Address("127.0.0.1", basePort + 32));
@@ -154,6 +175,15 @@ class RunAgainTest {
 
     @Test
     void aNodeThatNeverHeardOfItsMoveIsMovedBack() throws Exception {
+        moveAwayUnheardAndBack(false);
+    }
+
+    @Test
+    void aNodeThatNeverHeardOfAnUnfinishedMoveIsMovedBack() throws Exception {
+        moveAwayUnheardAndBack(true);
+    }
+
+    private static void moveAwayUnheardAndBack(boolean isUnfinished) throws Exception {
         Address right = roster().requireNode("watcher-1").address();
         run("down watcher-1");
         listenOn("watcher-1", new Address("127.0.0.1", basePort + 36));
@@ -162,6 +192,8 @@ class RunAgainTest {
         run("start watcher-1");
 
         Cluster whole = cluster();
+        Path moving = whole.settingsOf(whole.node("watcher-1")).resolveSibling("moving");
+        if (isUnfinished) Files.writeString(moving, right + " " + right);
         var alone = whole.file();
         for (var node : whole.nodes()) alone = node.name().equals("watcher-1") ? alone : alone.withoutNode(node);
         new Cluster(dir, alone).save();
@@ -224,6 +256,11 @@ class RunAgainTest {
         } finally {
             run("bank remove-node watcher-old");
         }
+    }
+
+    private static void restartGateway() {
+        run("down gateway-1");
+        run("start gateway-1");
     }
 
     private static void listenOn(String node, Address address) throws IOException {
