@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class AgentHistory {
     static final AgentHistory NONE = new AgentHistory(List.of());
 
+    /// Stands for a first bank that the roster lacks. It may have paid, if the roster is old, or may yet join.
+    static final int NOT_IN_ROSTER = -2;
+
     /// @param identifier a BIC has all 11 characters
     record Key(boolean isBic, String identifier) {}
 
@@ -51,10 +54,10 @@ final class AgentHistory {
         return joined.entries.size() == entries.size() ? this : joined;
     }
 
-    /// The bank that any identifier of a party's agent stood for first, or a negative number. A bank's own name goes
-    /// before all others: every directory has known it, so no other bank has paid a transaction that gives it.
+    /// The bank that any identifier of a party's agent stood for first, or [#NOT_IN_ROSTER], or -1 if there is none.
+    /// A bank's own name goes before all others. That is safe only for a founder, which every directory knows.
     ///
-    /// @param bankNamed negative for a bank that the ledger does not have, and which so has paid nothing
+    /// @param bankNamed negative for a bank that the roster lacks
     int firstBankOf(Message.Party party, ToIntFunction<String> bankNamed) {
         var keys = new ArrayList<Key>();
         for (String member : List.of(party.memberId(), party.otherAgent())) {
@@ -74,10 +77,10 @@ final class AgentHistory {
         int earliest = entries.size();
         for (Key key : keys) {
             for (int position : positions.getOrDefault(key, List.of())) {
+                if (position >= earliest) continue;
                 int listed = bankNamed.applyAsInt(entries.get(position).bank);
-                if (listed < 0 || position >= earliest) continue;
                 earliest = position;
-                bank = listed;
+                bank = listed < 0 ? NOT_IN_ROSTER : listed;
             }
         }
         return bank;

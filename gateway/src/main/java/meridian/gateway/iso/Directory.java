@@ -130,7 +130,7 @@ public final class Directory {
                 .map(agent -> new Entry(new AgentHistory.Key(agent.isBic(), agent.identifier()), agent.bank()));
     }
 
-    /// See [AgentHistory]. Negative if the party's agent has never been known.
+    /// See [AgentHistory]. Negative if the party's agent has never been known, or the roster lacks its first bank.
     int firstBankOf(Message.Party party) {
         return history.firstBankOf(party, this::bankNamed);
     }

@@ -59,6 +59,8 @@ public record Translator(Directory directory, String currency, int decimals, lon
                 obstacle,
                 transaction.firstTwin(),
                 transaction.identifiers());
+        if (firstBank == AgentHistory.NOT_IN_ROSTER)
+            return new Payment(message, transaction, UNKNOWN, instruction.asQuestion(Obstacle.ASK_FORMER_BANK));
         return new Payment(message, transaction, payerBank, instruction);
     }
 

@@ -42,6 +42,7 @@ final class Versions {
             "Strd", Set.of("RfrdDocAmt"),
             "LineDtls", Set.of("Amt"),
             "RfrdDocInf", Set.of("RltdDt"),
+            "Prd", Set.of("Yr"),
             "Dtls", Set.of("Tp", "Cd", "RptgCd"));
 
     private Versions() {}

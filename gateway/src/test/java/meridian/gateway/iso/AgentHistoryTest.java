@@ -1,11 +1,15 @@
 package meridian.gateway.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Roster;
@@ -58,12 +62,32 @@ class AgentHistoryTest {
         assertEquals(0, Directory.read(file, roster).firstBankOf(SAVINGS));
     }
 
-    @Test
-    void aBankThatTheLedgerLacksHasPaidNothing() throws IOException {
-        write(Directory.NAME, "member,SAVINGS,Misspelt");
+    /// The roster may be older than the bank, or the bank may join later and become the first.
+    @ParameterizedTest
+    @CsvSource({"EUR", "USD"})
+    void aFirstBankThatTheRosterLacksHoldsThePaymentBack(String currency) throws IOException {
+        write(Directory.NAME, "member,SAVINGS,Oak");
         DirectoryFile running = DirectoryFile.open(file, file.resolveSibling("data"), roster);
         write(Directory.NAME, "member,SAVINGS,$1");
-        assertEquals(1, running.reload(roster).firstBankOf(SAVINGS));
+
+        for (Directory directory : List.of(running.reload(roster), Directory.read(file, roster))) {
+            Payment payment = paymentOfSavings(directory, currency);
+            assertEquals(Obstacle.ASK_FORMER_BANK, payment.instructionAt(1).obstacle());
+            assertEquals(-1, payment.payerBank());
+        }
+
+        write(HistoryFile.NAME, "member,SAVINGS,$1");
+        assertNull(
+                paymentOfSavings(running.reload(roster), "EUR").instructionAt(1).obstacle());
+    }
+
+    @Test
+    void aLaterBankThatTheRosterLacksHoldsNothingBack() throws IOException {
+        write(HistoryFile.NAME, "member,SAVINGS,$1/member,SAVINGS,Oak");
+        write(Directory.NAME, "member,SAVINGS,$1");
+        assertNull(paymentOfSavings(Directory.read(file, roster), "EUR")
+                .instructionAt(1)
+                .obstacle());
     }
 
     @Test
@@ -88,6 +112,23 @@ class AgentHistoryTest {
 
         assertThrows(Invalid.class, () -> running.reload(roster));
         assertEquals(-1, running.under(roster).bankWithMemberId("SAVINGS"));
+    }
+
+    private Payment paymentOfSavings(Directory directory, String currency) {
+        String xml = """
+                <FIToFICstmrCdtTrf><GrpHdr><MsgId>M1</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>
+                <PmtId><UETR>5a1e0c3e-7b1d-4c55-9d0a-2f6b8e41c702</UETR></PmtId>
+                <IntrBkSttlmAmt Ccy="%1$s">10.00</IntrBkSttlmAmt>
+                <DbtrAcct><Id><Othr><Id>%2$s-1</Id></Othr></Id></DbtrAcct>
+                <DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>SAVINGS</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt>
+                <CdtrAgt><FinInstnId><ClrSysMmbId><MmbId>%2$s</MmbId></ClrSysMmbId></FinInstnId></CdtrAgt>
+                <CdtrAcct><Id><Othr><Id>%2$s-2</Id></Othr></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>
+                """.formatted(currency, roster.bank(1).name());
+        Document document =
+                Pacs008.read(new ByteArrayInputStream(("<Document>" + xml + "</Document>").getBytes(UTF_8)), 1);
+        return new Translator(directory, "EUR", 2, 0)
+                .translate(document.messages())
+                .getFirst();
     }
 
     private void write(String name, String rows) throws IOException {

@@ -59,6 +59,18 @@ class ContentTest {
         assertNotEquals(contentOf(MESSAGE), contentOf(changed(part, replacement)));
     }
 
+    /// A resend that has the version among its variants is left undecided in another one, and is not rejected.
+    @ParameterizedTest
+    @CsvSource({"08, 2026-01-01", "10, 2026"})
+    void aTaxYearCannotBeComparedAcrossVersions(String version, String year) {
+        String plain = MESSAGE.replace("001.08", "001." + version);
+        String tax = "<Strd><TaxRmt><Rcrd><Prd><Yr>" + year + "</Yr></Prd></Rcrd></TaxRmt></Strd></RmtInf>";
+        assertEquals(0, transactionOf(plain).variants().version());
+        assertEquals(
+                Integer.parseInt(version),
+                transactionOf(plain.replace("</RmtInf>", tax)).variants().version());
+    }
+
     /// Were this to change, every resend after an upgrade would be a duplicate. The values were worked out separately,
     /// from `docs/formats/gateway.md`.
     @Test
@@ -91,11 +103,14 @@ class ContentTest {
     }
 
     private static Hash contentOf(String document) {
+        return transactionOf(document).content();
+    }
+
+    private static Message.Transaction transactionOf(String document) {
         return Pacs008.read(new ByteArrayInputStream(document.getBytes(UTF_8)), 1)
                 .messages()
                 .getFirst()
                 .transactions()
-                .getFirst()
-                .content();
+                .getFirst();
     }
 }
