@@ -96,39 +96,52 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
-- [abandoned-segments](bug-abandoned-segments.md): An emptied node takes an abandoned branch back from its store.
+- [abandoned-segments](bug-abandoned-segments.md): An emptied node took an abandoned branch back from its store.
 - [absent-node-above-restart](bug-absent-node-above-restart.md): An absent node with voided blocks never followed a restart, and accused the new members.
 - [accents](bug-accents.md): One bank's accents held up a gateway's other banks.
+- [accept-not-repeatable](bug-accept-not-repeatable.md): An interrupted `genesis accept` could not be run again.
+- [add-node-old-key](bug-add-node-old-key.md): `propose add-node` put a key that was rotated away back in force.
 - [another-banks-cancel](bug-another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
 - [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
-- [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive strikes its own segment from its list.
+- [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive struck its own segment from its list.
 - [audit-changes-backup](bug-audit-changes-backup.md): `audit` wrote to the backup that it read.
 - [audit-checkpoint](bug-audit-checkpoint.md): `audit --resume` saved a state that it could not load, and called uncertified heights sound.
-- [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` calls a log sound whose newest file is damaged.
+- [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` called a log sound whose newest file was damaged.
 - [bad-sector-in-index](bug-bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
-- [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder takes a bare mount point for its store.
+- [bank-that-joins-pays-again](bug-bank-that-joins-pays-again.md): A pacs.008 is paid again when its debtor's agent moves to a bank that joined later.
+- [banks-share-a-thread](bug-banks-share-a-thread.md): One bank's hung thread held up the other banks of its process.
+- [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder took a bare mount point for its store.
+- [borrowed-spellings](bug-borrowed-spellings.md): A new bank could take over a spelling that named another.
 - [bounds-beyond-a-manifest](bug-bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
+- [clients-and-two-gateways](bug-clients-and-two-gateways.md): Clients stayed with a gateway that could not serve them.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
 - [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
-- [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote can pass for a torn tail.
+- [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
 - [deaf-member](bug-deaf-member.md): A member that heard nothing kept getting turns.
+- [decimal-comma-as-reference](bug-decimal-comma-as-reference.md): An unquoted `1,25` in every row is read as 1.00 with the reference 25.
+- [deleted-history-row-comes-back](bug-deleted-history-row-comes-back.md): A row that was deleted from the agents' history comes back.
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
-- [disk-fills](bug-disk-fills.md): One bank can add 200 GB a day to every node's disk.
+- [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
 - [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
+- [epochs-strand-a-member](bug-epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
 - [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
+- [failed-spare-stays](bug-failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
 - [fifth-gateway-fights](bug-fifth-gateway-fights.md): A bank's fifth gateway began an endless fight over the writer.
+- [flood-hides-a-pair](bug-flood-hides-a-pair.md): A member's flood pushed its own conflicting vote out of every witness.
 - [fork-spoils-logs](bug-fork-spoils-logs.md): A node stored the blocks and handovers of a rival branch.
 - [founders-gone](bug-founders-gone.md): Once the founding nodes were gone, no empty disk could catch up.
 - [full-window](bug-full-window.md): One lying leader stopped the ledger by filling the 32 MiB.
 - [funding-while-time-is-ahead](bug-funding-while-time-is-ahead.md): No money could be issued while ledger time was over a week ahead.
+- [gateway-needs-a-founder](bug-gateway-needs-a-founder.md): A restarted gateway never opened if no founding member ran.
+- [gateways-depose-each-other](bug-gateways-depose-each-other.md): On starved hosts a bank's gateways deposed each other.
 - [green-but-cannot-pay](bug-green-but-cannot-pay.md): A gateway that could not pay called itself healthy.
 - [guessed-amounts](bug-guessed-amounts.md): `submit` paid a cut amount, and guessed at one with three decimals.
 - [half-written-files](bug-half-written-files.md): A new file could be left empty under its final name.
@@ -138,22 +151,30 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [hidden-certificate](bug-hidden-certificate.md): A certificate that only liars held kept a member aside for good.
 - [hold-index](bug-hold-index.md): A posted hold was reported as open, or as never placed.
 - [hung-disk-timeout](bug-hung-disk-timeout.md): After a hang of the disks, the timeout was a third of the hang.
+- [idle-blocks-replay](bug-idle-blocks-replay.md): An idle member had three times as many blocks to replay as a busy one.
 - [inherited-padding](bug-inherited-padding.md): Padding that became final in the next view cost its proposer nothing.
 - [inherited-time](bug-inherited-time.md): Clocks decided whether a view could keep its base.
 - [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
-- [late-restart-signature](bug-late-restart-signature.md): A late signature on a restart forks a ledger that has gone on.
+- [late-first-answer](bug-late-first-answer.md): `replayed: false` came after the other gateway had given the outcome.
+- [late-restart-signature](bug-late-restart-signature.md): A late signature on a restart forked a ledger that had gone on.
 - [late-watcher-never-prunes](bug-late-watcher-never-prunes.md): A watcher that joined after the genesis never dropped a block.
+- [liars-and-seats](bug-liars-and-seats.md): Liars can evict a member with bad links, and a lying standby can win a seat.
 - [linked-id](bug-linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
 - [listing-cut-short](bug-listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
 - [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
 - [malformed-errand](bug-malformed-errand.md): A malformed message between two gateways stopped the process.
 - [metrics-of-other-banks](bug-metrics-of-other-banks.md): One bank's token read every bank's metrics.
+- [move-back](bug-move-back.md): `bank move` back from an unreachable address exited 0 and did nothing.
+- [move-own-interface](bug-move-own-interface.md): `bank move` left a node on its old port.
 - [moved-debtor](bug-moved-debtor.md): After a change of the directory a pacs.008 was paid again, or shown with the wrong payee.
 - [names-stall-banks](bug-names-stall-banks.md): One bank's small requests held up the other banks.
+- [new-plan-is-the-refused-one](bug-new-plan-is-the-refused-one.md): After a call-off, the next plan counts as the refused one.
+- [node-key-missing](bug-node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
 - [old-disk-after-outage](bug-old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
 - [old-finalize-denied](bug-old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
+- [old-roster-pays-again](bug-old-roster-pays-again.md): `submit` paid a pacs.008 again if it started while its bank's host restarted.
 - [ordinary-files](bug-ordinary-files.md): Ordinary files were refused, and one was misreported.
 - [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
 - [pending-message-after-move](bug-pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
@@ -161,30 +182,51 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [preloaded-provider](bug-preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
 - [proposal-hid-keys](bug-proposal-hid-keys.md): A proposal could hide another bank's payment key.
 - [pruner-never-refills](bug-pruner-never-refills.md): A node set to `prune` never fetched blocks that no archive had signed for.
+- [reads-in-an-outage](bug-reads-in-an-outage.md): What was certified could not be read without a quorum.
+- [refusals-and-signatures-deadlock](bug-refusals-and-signatures-deadlock.md): Honest signatures and refusals of one plan stop the ledger for good.
 - [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.
 - [rejection-reason](bug-rejection-reason.md): A resend of a rejected pacs.008 lost its reason, and a new gateway its salt.
 - [removed-node-in-layout](bug-removed-node-in-layout.md): A removed node broke `up` and the restart ceremony.
 - [reordered-twins-after-move](bug-reordered-twins-after-move.md): After a debtor moves, `submit` pays what the old bank calls a duplicate.
 - [repeated-batches](bug-repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
-- [replaced-key-signs-restart](bug-replaced-key-signs-restart.md): A replaced governance key still reports and signs in a restart.
+- [replaced-key-signs-restart](bug-replaced-key-signs-restart.md): A replaced governance key still reported and signed in a restart.
 - [replayed-came-late](bug-replayed-came-late.md): `replayed: false` came after the caller had the outcome.
 - [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
 - [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
+- [resting-node-in-restart](bug-resting-node-in-restart.md): A restart could not seat a resting node.
 - [restore-holds-all-banks](bug-restore-holds-all-banks.md): A gateway process answered no bank until all were restored.
 - [restore-makes-an-archive](bug-restore-makes-an-archive.md): A restore made a pruning node an archive for good.
 - [restored-node-exits](bug-restored-node-exits.md): A node with an old disk and a slow clock exited.
+- [revoked-next-key](bug-revoked-next-key.md): A rotation put a revoked key back in force.
 - [revoked-node-key](bug-revoked-node-key.md): A revoked node key could read from a starting node.
+- [rollback-plot-fences-its-liars](bug-rollback-plot-fences-its-liars.md): The simulator's rollback fenced its own liars.
 - [rollback-seen-only-by-liars](bug-rollback-seen-only-by-liars.md): An old disk is not fenced if its lost votes reached only liars.
-- [second-report-ignores-gateway](bug-second-report-ignores-gateway.md): A second `restart report` ignores `--gateway-data`.
+- [rotation-after-restore](bug-rotation-after-restore.md): A restore followed by `rotate-node-key` costs an archive its stored segments.
+- [rotation-revokes-copy](bug-rotation-revokes-copy.md): `rotate-key` revoked the key that a gateway still used.
+- [rotation-trusts-settings](bug-rotation-trusts-settings.md): `bank rotate-key` revokes the key that a running gateway uses.
+- [schema-versions](bug-schema-versions.md): A paid pacs.008 was rejected in another version of the schema.
+- [second-report-ignores-gateway](bug-second-report-ignores-gateway.md): A second `restart report` ignored `--gateway-data`.
+- [seeds-miss-the-second-certificate](bug-seeds-miss-the-second-certificate.md): Some seeds of `forks` never reach their second certificate.
+- [seeds-refuse-what-is-placed](bug-seeds-refuse-what-is-placed.md): A simulated gateway refuses a transfer that is already on the ledger.
 - [settled-message-rejected-after-upgrade](bug-settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
-- [share-in-standstill](bug-share-in-standstill.md): A bank's `bank_bytes_per_day` never refills while ledger time stands still.
+- [share-in-standstill](bug-share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
+- [share-of-a-starved-thread](bug-share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
+- [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
+- [simulated-start](bug-simulated-start.md): A simulated node heard messages before its start had returned.
+- [skipped-blocks-unaudited](bug-skipped-blocks-unaudited.md): A watcher never checked the blocks that it skipped.
+- [slow-after-blackout](bug-slow-after-blackout.md): Service does not resume within 10 s of a blackout on shared machines.
 - [slow-disks](bug-slow-disks.md): Two slow disks started a storm of view changes.
+- [spare-marks-mount](bug-spare-marks-mount.md): A bare mount point still becomes a `folder` store.
 - [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
+- [split-amounts](bug-split-amounts.md): An unquoted `1,250.00` was paid as 1.00, and other misread rows.
 - [stale-block-index](bug-stale-block-index.md): A node served the blocks of other heights.
 - [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
+- [standby-reaches-few](bug-standby-reaches-few.md): A standby that reached too few members took a seat that worked.
 - [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
 - [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
+- [tax-year-rejected-in-another-version](bug-tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
+- [three-keys-create-money](bug-three-keys-create-money.md): Three payment keys could create money on a ledger of release 1.0.0.
 - [time-ahead](bug-time-ahead.md): Ledger time that was ahead locked out acts, swaps and the ceremony.
 - [tls-half-close](bug-tls-half-close.md): A TLS caller that closed its side lost its answers.
 - [transfer-across-a-fork](bug-transfer-across-a-fork.md): A state transfer carried a node across a fork.
@@ -192,12 +234,16 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [twins-out-of-order](bug-twins-out-of-order.md): `submit` applied twins out of order after a stall.
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
+- [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.
 - [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.
 - [unlisted-debtor-refused](bug-unlisted-debtor-refused.md): `verify-message` refuses a true payment from a debtor that is not listed.
 - [unmounted-store](bug-unmounted-store.md): A `folder` store that was not mounted passed for an empty one.
 - [unproven-roster](bug-unproven-roster.md): Accounts were named by a roster that nobody had proven.
 - [unsealed-twins](bug-unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
+- [upgrade-leaves-paid-message-to-former-bank](bug-upgrade-leaves-paid-message-to-former-bank.md): After the upgrade from 2.0.0, a paid pacs.008 is left to a bank that never paid it.
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
 - [weightless-opening](bug-weightless-opening.md): An unchecked opening weighed nothing.
-- [zero-wait](bug-zero-wait.md): A liar's wait of 0 ms cancels every refill while ledger time stands still.
+- [wiped-gateway-counts-as-heard](bug-wiped-gateway-counts-as-heard.md): A wiped gateway that was started again counts as heard, and a certificate is voided unasked.
+- [wiped-signer-takes-a-seat](bug-wiped-signer-takes-a-seat.md): A signer's node that loses its disk follows the old committee and takes a seat in it.
+- [zero-wait](bug-zero-wait.md): A liar's wait of 0 ms cancelled every refill while ledger time stood still.

@@ -16,7 +16,7 @@
 
 **Two plans.** An honest bank has one open signature, and two sets of q share more than f banks, so at most one plan is finished. Finishing it frees the signers of the other. They may also refuse each other's plans. If the banks split so evenly that neither plan gets q signatures or enough refusals, the ledger stays stopped, as it did before.
 
-**What no design can do.** Suppose that more than f members stay away, and the banks say with `--void-lost-blocks` that they are gone. If they come back, they and f liars are a quorum that shares no honest party with the signers. To the signers that is the same as members that are lost, for which the ceremony exists, and to those members it is the same as f others being down, in which they must go on. So both can certify. The restart wins, and the banks that stayed away lose what they were told. No signer is among them.
+**What we argued that no design can do.** Suppose that more than f members stay away, and the banks say with `--void-lost-blocks` that they are gone. If they come back, they and f liars are a quorum that shares no honest party with the signers. To the signers that is the same as members that are lost, for which the ceremony exists, and to those members it is the same as f others being down, in which they must go on. So both can certify. The restart wins, and the banks that stayed away lose what they were told. No signer is among them.
 
 **What an independent check found.** That argument misses two designs: gateways that believe a certificate only once n - q + 1 + f banks have acknowledged it, or only under those banks' lease. So it does not show that no design can keep the promise. Neither is built.
 

@@ -12,7 +12,7 @@
 - A node or gateway that hears of a restart from a peer follows it only if over two thirds of its own roster's banks have signed. A node that is loading waits until it has that roster. Overruling a handover took only a third before, which the signatures on a plan that was called off could have supplied.
 - A bank with no ledger refuses a plan that ends below a certificate in its own report, and any plan whose reports cannot rule out a lost certificate, unless it adds `--void-lost-blocks`.
 
-**What no design can do.** To a bank that has lost all its data, the old key and the new look alike until someone shows it the change. If all who vouch for a plan lie, and with the stolen key they are more than f, it can be misled. Its wiped node learns the change from any honest one that it reaches. Offline `verify` is in the same position.
+**What we argued that no design can do.** To a bank that has lost all its data, the old key and the new look alike until someone shows it the change. If all who vouch for a plan lie, and with the stolen key they are more than f, it can be misled. Its wiped node learns the change from any honest one that it reaches. Offline `verify` is in the same position.
 
 **What an independent check found.** That argument misses a design in which a change of key is complete only once n - q + 1 + f banks have stored it, where q of the n banks must sign a restart. So it does not show that no design can keep the promise. That design is not built.
 

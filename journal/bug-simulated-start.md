@@ -1,6 +1,6 @@
 # A simulated node heard messages before its start had returned
 
-**Found by** the seed search: seed 190 of `faults` on 173fe417.
+**Found by** the seed search: seeds 190 and 1176 of `faults` on 173fe417.
 
 **How it showed.** A node that started on a slow disk crashed with a `NullPointerException`, since a peer's handover reached its block store before the task that opens it.
 
@@ -8,4 +8,4 @@
 
 **Fix.** An endpoint joins the network when the code that calls `listen` has got that far.
 
-**Test.** `SimNetworkTest.aProcessHearsNothingBeforeWhatItPostedWhileItWasStarting`. The seed passes on that commit with this change alone.
+**Test.** `SimNetworkTest.aProcessHearsNothingBeforeWhatItPostedWhileItWasStarting`. Both seeds pass on that commit with this change alone.
