@@ -12,7 +12,7 @@
     <!-- One test JVM to four cores, and at least one: a test class may run a whole cluster. -->
     <test.forks>0.25C</test.forks>
     <!-- The tests' processes end before optimising code or touching a whole heap could pay off. -->
-    <test.processFlags>-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch -Xms64m</test.processFlags>
+    <test.processFlags>-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch -Dmeridian.touchHeap=false -Xms64m</test.processFlags>
   </properties>
 
   <dependencies>
