@@ -12,12 +12,14 @@ import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Ports;
+import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
 import meridian.server.process.SettingsFile;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.FolderStore;
 import meridian.transport.process.SecretFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -88,6 +90,7 @@ record BankGateways(Cluster cluster, String bank) {
         Ports.requireFree(port);
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
+        FolderStore.passNotesOn(GatewaySettings.read(cluster.settingsOf(writer)).data(), cluster.folderOf(spare));
         save(spare, settings);
         save(
                 cluster.gateways(),

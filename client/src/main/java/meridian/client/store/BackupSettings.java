@@ -28,14 +28,22 @@ public record BackupSettings(ObjectStore store, Duration interval) {
     /// Whether the banks in this folder have backups that are neither in the default place nor in a store that the
     /// folder has a note of, as after an upgrade.
     public static boolean hasUnnotedStore(Path data) {
-        if (!Files.isDirectory(data) || Files.exists(folderBeside(data))) return false;
+        if (!Files.isDirectory(data)) return false;
         try (Stream<Path> listing = Files.list(data)) {
             List<Path> entries = listing.toList();
             return entries.stream().noneMatch(FolderStore::isNoteOfAStore)
-                    && entries.stream().anyMatch(bank -> LastBackup.in(bank).read() != null);
+                    && entries.stream()
+                            .map(bank -> LastBackup.in(bank).read())
+                            .anyMatch(last -> last != null && !isBeside(data, last));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static boolean isBeside(Path data, Manifest backup) {
+        IndexSummary of = backup.summary();
+        Path pieces = folderBeside(data).resolve(BackupShelf.piecesOf(of.ledger(), of.bank()));
+        return backup.hashes().stream().allMatch(hash -> Files.exists(pieces.resolve(hash.toString())));
     }
 
     private static Path folderBeside(Path data) {

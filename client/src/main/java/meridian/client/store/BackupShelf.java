@@ -108,9 +108,16 @@ final class BackupShelf {
         this.owner = owner;
         this.key = key;
         this.clock = clock;
-        String folder = "gateways/" + owner.domain().ledger() + "/" + owner.bank();
-        manifests = folder + "/manifests";
-        pieces = folder + "/pieces";
+        manifests = folderOf(owner.domain().ledger(), owner.bank()) + "/manifests";
+        pieces = piecesOf(owner.domain().ledger(), owner.bank());
+    }
+
+    static String piecesOf(Hash ledger, int bank) {
+        return folderOf(ledger, bank) + "/pieces";
+    }
+
+    private static String folderOf(Hash ledger, int bank) {
+        return "gateways/" + ledger + "/" + bank;
     }
 
     BackupOwner owner() {

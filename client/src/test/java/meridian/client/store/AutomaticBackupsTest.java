@@ -127,6 +127,19 @@ class AutomaticBackupsTest {
     }
 
     @Test
+    void soDoesOneThatOnceUsedTheDefaultPlace() throws Exception {
+        Path data = folder.resolve("data");
+        try (var bank = new Life(shelf(BackupSettings.beside(data).store()), data.resolve("alder"), PATIENCE)) {
+            bank.backUp(1, 2);
+        }
+        assertFalse(BackupSettings.hasUnnotedStore(data));
+        try (var bank = new Life(shelf(honest), data.resolve("alder"), PATIENCE)) {
+            bank.backUp(3, 3);
+        }
+        assertTrue(BackupSettings.hasUnnotedStore(data));
+    }
+
+    @Test
     void onlyWhatIsNewIsStoredEvenAfterARestartOrARestore() throws Exception {
         Path data = folder.resolve("data");
         try (var first = new Life(shelf(faulty), data, PATIENCE)) {

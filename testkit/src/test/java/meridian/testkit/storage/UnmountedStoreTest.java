@@ -14,6 +14,7 @@ import meridian.protocol.port.ObjectStoreException;
 import meridian.server.objects.StoreSettings;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.storage.SealingTest.Released;
+import meridian.transport.process.FolderStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,29 @@ class UnmountedStoreTest {
 
         ObjectStore store = settings.openFor(dir.resolve("new-data"));
         assertThrows(ObjectStoreException.class, () -> put(store), "the bare mount point was written to");
+    }
+
+    @Test
+    void alsoOnceANewProcessHasTakenItForAStore(@TempDir Path dir) throws Exception {
+        Path mount = Files.createDirectory(dir.resolve("mount"));
+        var settings = new StoreSettings.Folder(mount);
+        ObjectStore writer = settings.openFor(dir.resolve("writer/data"));
+        put(writer);
+        Files.move(mount, dir.resolve("device"));
+        Files.createDirectory(mount);
+
+        FolderStore.passNotesOn(dir.resolve("writer/data"), Files.createDirectory(dir.resolve("spare")));
+        ObjectStore spare = settings.openFor(dir.resolve("spare/data"));
+        assertThrows(ObjectStoreException.class, () -> put(spare));
+        ObjectStore stranger = settings.openFor(dir.resolve("stranger/data"));
+        put(stranger);
+        assertThrows(ObjectStoreException.class, () -> put(writer), "it took the bare mount point for its store");
+
+        Files.move(mount, dir.resolve("beneath"));
+        Files.move(dir.resolve("device"), mount);
+        put(writer);
+        put(spare);
+        assertThrows(ObjectStoreException.class, () -> put(stranger), "its objects went away unnoticed");
     }
 
     /// Release 2.0.0 left neither a marker nor a note.

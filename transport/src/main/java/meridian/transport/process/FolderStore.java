@@ -61,6 +61,16 @@ public final class FolderStore implements ObjectStore {
         return StoreMount.isNote(file);
     }
 
+    /// Tells a process that is to have its data folder in `parent` which stores the one of `data` has used.
+    public static void passNotesOn(Path data, Path parent) throws IOException {
+        if (!Files.isDirectory(data)) return;
+        try (Stream<Path> files = Files.list(data)) {
+            for (Path note : files.filter(StoreMount::isNote).toList()) {
+                DurableFiles.replace(parent.resolve(note.getFileName()), Files.readAllBytes(note));
+            }
+        }
+    }
+
     /// The folder is made with its first object.
     public static FolderStore madeOnDemand(Path folder) {
         return new FolderStore(folder, false, null);

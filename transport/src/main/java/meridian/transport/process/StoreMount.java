@@ -3,6 +3,7 @@ package meridian.transport.process;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,10 +11,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/// Tells a [FolderStore]'s folder from the bare mount point beneath it. A store gets a marker with its first object. A
-/// folder without one passes for a new store only if nothing shows that there is another under this path.
+/// Tells a [FolderStore]'s folder from the bare mount point beneath it. Each process leaves a marker of its own
+/// with its first object, since another's may have been left on the mount point. A folder without it passes for a new
+/// store only if nothing shows that there is another under this path.
 final class StoreMount {
+    /// An operator makes this file to declare a store. The markers of processes have an id after it.
     static final String MARKER = "meridian-store";
 
     private static final String NOTE = "used-store-";
@@ -28,11 +32,12 @@ final class StoreMount {
     private final Path root;
     private final Tables tables;
 
-    /// Empty files that say that this store has had its marker: one in the data folder, and one that outlives that.
+    /// Files with the id of this process's marker: one in the data folder, and one that outlives that.
     private final Path note;
 
     private final Path outerNote;
     private volatile boolean expectsObjects;
+    private volatile @Nullable String id;
     private boolean isMarked;
 
     StoreMount(Path root, Path data, Tables tables) {
@@ -53,27 +58,35 @@ final class StoreMount {
 
     boolean isMounted() throws IOException {
         if (Files.exists(root.resolve(MARKER))) return true;
-        if (Files.exists(note) || Files.exists(outerNote)) return false;
+        String noted = notedId();
+        if (noted != null) return Files.exists(markerOf(noted));
         return hasObjects() || !(expectsObjects || awaitsItsFileSystem());
     }
 
     /// Call before each write, while it is mounted.
     synchronized void mark() throws IOException {
         if (isMarked) return;
-        touch(root.resolve(MARKER));
+        String own = requireNonNullElseGet(notedId(), () -> UUID.randomUUID().toString());
+        DurableFiles.keep(Files.write(markerOf(own), new byte[0]));
         SecretFiles.createFolder(note.resolveSibling(""));
-        touch(note);
+        DurableFiles.replace(note, own.getBytes(UTF_8));
         try {
-            touch(outerNote);
+            DurableFiles.replace(outerNote, own.getBytes(UTF_8));
         } catch (IOException e) {
             LOG.log(WARNING, "cannot note beside the data folder that " + root + " is in use: " + e);
         }
         isMarked = true;
     }
 
-    /// Several processes may share the file, so it has no draft.
-    private static void touch(Path file) throws IOException {
-        if (!Files.exists(file)) DurableFiles.keep(Files.write(file, new byte[0]));
+    private @Nullable String notedId() throws IOException {
+        for (Path file : List.of(note, outerNote)) {
+            if (id == null && Files.exists(file)) id = Files.readString(file).replaceAll("[^0-9a-f-]", "");
+        }
+        return id;
+    }
+
+    private Path markerOf(String id) {
+        return root.resolve(MARKER + "-" + id);
     }
 
     /// Earlier releases left no marker. Every object lies in a folder.
