@@ -2,10 +2,10 @@
 
 **Found by** a model-run test of the fixes to storage and the operator's tools.
 
-**How it showed.** An archive was restored from its own older backup, and its key was replaced before it started. It counted none of the segments that it had stored after the backup. They stay in the store, but it must fetch their blocks from peers again. Blocks are lost only if no peer has them.
+**How it showed.** An archive was restored from its own older backup, and its key was replaced before it started. It counted none of the segments that it had stored after the backup, and had to fetch their blocks from peers.
 
-**Cause.** `StoredCatalogue.signedIn` accepts only the present identity key. By reading, `write` then replaces the page that it could not verify.
+**Cause.** `StoredCatalogue.signedIn` accepted only the present identity key, and `write` then replaced the page that it could not verify.
 
-**Fix.** None: it is open. An archive that has started and read its list before its key is replaced avoids it.
+**Fix.** The command notes the public key that it replaces beside the key file, where a restore does not reach. The node accepts pages signed with it, signs every page again, and deletes the note. So a stolen key is believed no longer than if the node had started just before the rotation. Having the command sign the pages was dropped: a rotation after a break-in must not wait for a store.
 
-**Test.** `KnownStoreGapsTest.aRestoredArchiveKeepsItsSegmentsWhenItsKeyIsReplaced`, which changes the key of the storage alone, without the command.
+**Test.** `ReplacedIdentityTest`.

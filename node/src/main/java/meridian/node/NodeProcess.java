@@ -110,7 +110,8 @@ public final class NodeProcess implements AutoCloseable {
                 identity,
                 this::openingBalances,
                 OrderingSettings.DEFAULT.with(settings.timing()),
-                settings.follower());
+                settings.follower(),
+                new FormerKeyFiles(settings.identityKey()));
     }
 
     private Address listenAddress() {

@@ -62,7 +62,7 @@ public final class Replica implements Part {
         follower = new Follower(host, genesis, config.scheme(), name, config.follower(), config.openingBalances());
         abstention = new Abstention(host.disk(), follower::epochs);
         Platform platform = abstention.muting(host);
-        catchup = new Catchup(platform, follower, config.identity(), new AboveCatchup());
+        catchup = new Catchup(platform, follower, config.identity(), config.formerKeys(), new AboveCatchup());
         ordering = new Ordering(
                 platform, domain, name, config.ordering(), follower.blocks().annals(), new BeneathOrdering());
         membership = new Membership(platform, domain, name, config.identity(), new Keys());

@@ -5,6 +5,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.witness.WitnessSettings;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.seat.OrderingSettings;
@@ -22,7 +23,8 @@ public record ReplicaConfig(
         Supplier<@Nullable OpeningBalances> openingBalances,
         OrderingSettings ordering,
         FollowerSettings follower,
-        WitnessSettings witness) {
+        WitnessSettings witness,
+        FormerKeys formerKeys) {
     public ReplicaConfig(
             Genesis genesis,
             SignatureScheme scheme,
@@ -30,7 +32,8 @@ public record ReplicaConfig(
             Signer identity,
             Supplier<@Nullable OpeningBalances> openingBalances,
             OrderingSettings ordering,
-            FollowerSettings follower) {
-        this(genesis, scheme, name, identity, openingBalances, ordering, follower, WitnessSettings.node());
+            FollowerSettings follower,
+            FormerKeys formerKeys) {
+        this(genesis, scheme, name, identity, openingBalances, ordering, follower, WitnessSettings.node(), formerKeys);
     }
 }

@@ -3,6 +3,7 @@ package meridian.cli.consortium;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.node.FormerKeyFiles;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.transport.process.DurableFiles;
@@ -38,6 +39,7 @@ record ChangingKey(Path file) {
 
     /// Keeps the old key until [#confirm] or [#undo]. At every step the node has a key to start with.
     void adoptOnTrial() throws IOException {
+        noteAsFormer();
         copyTo(".old");
         adopt();
     }
@@ -49,8 +51,13 @@ record ChangingKey(Path file) {
     /// Does nothing unless a key is on trial.
     void undo() throws IOException {
         if (!Files.exists(sibling(".old"))) return;
+        noteAsFormer();
         if (!hasNext()) copyTo(".next");
         DurableFiles.move(sibling(".old"), file);
+    }
+
+    private void noteAsFormer() throws IOException {
+        new FormerKeyFiles(file).add(KeyFile.read(file).key());
     }
 
     private void copyTo(String suffix) throws IOException {

@@ -5,7 +5,9 @@ import java.net.ConnectException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
@@ -22,6 +24,7 @@ import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
 import meridian.transport.process.KeyFile;
 
@@ -113,7 +116,12 @@ final class KeyRotation {
 
     private void retireAllBut(PublicKey kept, Change.KeyKind kind, boolean isLeftToTheBank)
             throws IOException, InterruptedException {
-        reloadGateways();
+        reloadGateways(kind).forEach((gateway, inUse) -> {
+            if (!isLeftToTheBank && !inUse.equals(kept)) {
+                throw new CommandFailure(gateway + " still uses the key " + inUse + ", which stays in force: it reads"
+                        + " the file that its settings named at its start; restart it, and run this again");
+            }
+        });
         for (PublicKey key : inForce(kind)) {
             if (key.equals(kept)) continue;
             if (isLeftToTheBank) {
@@ -125,19 +133,22 @@ final class KeyRotation {
         }
     }
 
-    /// A gateway that is down reads the new key when it starts. One that runs and does not answer still signs with the
-    /// old.
-    private void reloadGateways() throws IOException, InterruptedException {
+    /// Returns the key that each now uses. A gateway that is down reads the new key when it starts. One that runs and
+    /// does not answer still signs with the old.
+    private Map<Entry, PublicKey> reloadGateways(Change.KeyKind kind) throws IOException, InterruptedException {
+        var inUse = new LinkedHashMap<Entry, PublicKey>();
         try (var http = new ClusterHttp(cluster)) {
             for (Entry gateway : own.gateways()) {
                 try {
-                    http.exchange(
+                    byte[] answer = http.exchange(
                             gateway,
                             ClusterHttp.request(
                                             BankTokens.forScope(cluster, gateway, Scope.OPERATE),
                                             "/v1/keys/reload",
                                             RELOAD_TIMEOUT)
                                     .POST(BodyPublishers.noBody()));
+                    String field = kind == Change.KeyKind.PAYMENT ? "payment_key" : "gateway_key";
+                    inUse.put(gateway, Json.parsed(Json.parse(answer), field, PublicKey::fromHex));
                 } catch (ClusterHttp.Unanswered e) {
                     boolean isDown = e.getCause() instanceof ConnectException
                             && new Processes(cluster).find(gateway).isEmpty();
@@ -145,5 +156,6 @@ final class KeyRotation {
                 }
             }
         }
+        return inUse;
     }
 }

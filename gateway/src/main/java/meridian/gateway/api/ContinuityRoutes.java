@@ -20,6 +20,7 @@ import meridian.server.http.Response;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /// What keeps a bank paying while its gateways and keys change: takeover, new keys and snapshots.
 final class ContinuityRoutes {
@@ -28,11 +29,13 @@ final class ContinuityRoutes {
 
     private record Keys(Signer payment, Signer gateway) {}
 
+    private record Reloaded(Keys keys, GatewayStatus status) {}
+
     private ContinuityRoutes() {}
 
     static void addTo(Api api) {
         api.add("POST", "/v1/takeover", Set.of("timeout_ms"), ContinuityRoutes::takeOver);
-        api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), call -> status(call, reloadKeys(call)));
+        api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), ContinuityRoutes::reload);
         api.add("POST", "/v1/snapshot", Set.of(), ContinuityRoutes::snapshot);
     }
 
@@ -42,15 +45,26 @@ final class ContinuityRoutes {
         return status(call, reloadKeys(call).thenCompose(_ -> call.gateway().takeOver(call.writeTimeout())));
     }
 
-    private static CompletableFuture<GatewayStatus> reloadKeys(Call call) {
+    /// The files are those that the settings named at the start, so the caller is told what was in them.
+    private static CompletionStage<Response> reload(Call call) {
+        return call.answer(reloadKeys(call), now -> {
+            ObjectNode json = OperatorRoutes.statusOf(call.tenant(), now.status);
+            json.put("payment_key", now.keys.payment.key().toString());
+            return Response.json(
+                    200, json.put("gateway_key", now.keys.gateway.key().toString()));
+        });
+    }
+
+    private static CompletableFuture<Reloaded> reloadKeys(Call call) {
         Duration rosterTimeout =
                 Collections.min(List.of(ROSTER_TIMEOUT, call.writeTimeout().dividedBy(2)));
         Tenant tenant = call.tenant();
         Gateway gateway = call.gateway();
         return supplyAsync(() -> new Keys(read(tenant.paymentKeyFile()), read(tenant.gatewayKeyFile())), MAY_BLOCK)
                 .thenCompose(keys -> gateway.refreshRoster(roster -> admits(roster, tenant, keys), rosterTimeout)
-                        .handleAsync((roster, _) -> reconnect(tenant, keys, roster), MAY_BLOCK))
-                .thenCompose(payment -> gateway.usePaymentKey(payment, call.writeTimeout()))
+                        .handleAsync((roster, _) -> reconnect(tenant, keys, roster), MAY_BLOCK)
+                        .thenCompose(payment -> gateway.usePaymentKey(payment, call.writeTimeout()))
+                        .thenApply(status -> new Reloaded(keys, status)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof IllegalArgumentException ? notInForce("payment") : failure));
     }

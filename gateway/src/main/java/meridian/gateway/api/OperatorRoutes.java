@@ -13,6 +13,7 @@ import meridian.server.http.HttpError;
 import meridian.server.http.Response;
 import meridian.server.http.Routes.Handler;
 import meridian.server.metrics.Metrics;
+import tools.jackson.databind.node.ObjectNode;
 
 /// For whoever runs the gateway: health, metrics and status.
 final class OperatorRoutes {
@@ -74,6 +75,10 @@ final class OperatorRoutes {
     }
 
     static Response status(Tenant tenant, GatewayStatus status) {
+        return Response.json(200, statusOf(tenant, status));
+    }
+
+    static ObjectNode statusOf(Tenant tenant, GatewayStatus status) {
         var json = Json.object()
                 .put("bank", tenant.name())
                 .put("state", status.state().label())
@@ -92,6 +97,6 @@ final class OperatorRoutes {
                 .put("pending_bytes", backup.pendingBytes())
                 .put("problem", backup.problem());
         tenant.hosted().network().problems().forEach(json.putObject("unreachable")::put);
-        return Response.json(200, json);
+        return json;
     }
 }

@@ -697,6 +697,8 @@ components:
       additionalProperties: true
       properties:
         bank: { type: string }
+        payment_key: { type: string, description: The public key now in use. Only in the answer to a reload of the keys. }
+        gateway_key: { type: string, description: The same for the gateway key. }
         state: { type: string, enum: [opening, writing, spare, superseded, halted, stopped] }
         quorum: { type: boolean, description: Whether a new certificate arrived recently enough to accept writes. }
         can_pay: { type: boolean }

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
@@ -57,6 +58,8 @@ final class StoredCatalogue {
     private final String folder;
     private final SigningDomain domain;
     private final Signer identity;
+    private final FormerKeys formerKeys;
+    private List<PublicKey> former;
     /// Each life writes every page once, which repairs the copy and follows a change of the key.
     private final Set<Long> written = new HashSet<>();
 
@@ -74,6 +77,8 @@ final class StoredCatalogue {
         this.folder = segments.ledgerFolder() + "/pages/" + owner.name();
         this.domain = owner.domain();
         this.identity = owner.identity();
+        this.formerKeys = owner.formerKeys();
+        this.former = formerKeys.list();
     }
 
     /// The pages that may have a copy.
@@ -103,9 +108,10 @@ final class StoredCatalogue {
         try {
             var in = new Reader(bytes);
             Page page = Page.read(in);
-            MalformedException.require(
-                    page.first == first && domain.verify(identity.key(), page, in.whole(Signature::read)),
-                    "this node's key did not sign it");
+            Signature signature = in.whole(Signature::read);
+            boolean isOwn = Stream.concat(Stream.of(identity.key()), former.stream())
+                    .anyMatch(key -> domain.verify(key, page, signature));
+            MalformedException.require(page.first == first && isOwn, "this node's key did not sign it");
             return page.segments;
         } catch (MalformedException e) {
             LOG.log(WARNING, "passing over " + nameOf(first) + " in the object store: " + e.getMessage());
@@ -119,11 +125,24 @@ final class StoredCatalogue {
 
     /// Writes the newest page whose copy may be out of date, and says whether there was one.
     boolean writeNext() throws ObjectStoreException {
+        if (!former.isEmpty() && signNextAgain()) return true;
         for (long page : catalogue.pages(summary -> summary.storedBytes() > 0).reversed()) {
             if (written.contains(page)) continue;
             write(page);
             return true;
         }
+        return false;
+    }
+
+    /// The former keys are forgotten once no page needs them.
+    private boolean signNextAgain() throws ObjectStoreException {
+        for (long page : pages().reversed()) {
+            if (written.contains(page)) continue;
+            write(page);
+            return true;
+        }
+        former.forEach(formerKeys::forget);
+        former = List.of();
         return false;
     }
 

@@ -34,7 +34,7 @@ public final class Upkeep {
     public record Terms(long snapshotHeight, long prunedHeight, boolean seals, boolean isMember, boolean isAtPeak) {}
 
     /// Who signs the store's copy of the catalogue.
-    public record Owner(String name, SigningDomain domain, Signer identity) {}
+    public record Owner(String name, SigningDomain domain, Signer identity, FormerKeys formerKeys) {}
 
     private final Platform platform;
     private final Archive archive;

@@ -18,6 +18,7 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.FollowerStatus;
@@ -93,7 +94,7 @@ public final class Catchup implements Part {
     /// Registers with the pipeline, which must not have started.
     ///
     /// @param identity signs this node's pledges, if it is an archive
-    public Catchup(Platform platform, Follower follower, Signer identity, Voting voting) {
+    public Catchup(Platform platform, Follower follower, Signer identity, FormerKeys formerKeys, Voting voting) {
         this.follower = follower;
         context = new Context(platform, follower);
         loop = platform.loop("catchup");
@@ -104,7 +105,7 @@ public final class Catchup implements Part {
         fetcher = new BlockFetcher(context, loop, sources);
         participation = new Participation(context, loop, fetcher, voting);
         challenges = new Challenges(context, loop);
-        keeper = new Keeper(context, identity, challenges);
+        keeper = new Keeper(context, identity, formerKeys, challenges);
         backfill = new Backfill(
                 context, loop, keeper, () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
         lineage = new Lineage(context);

@@ -11,6 +11,7 @@ import meridian.protocol.message.FollowMessage.SnapshotOffer;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.replica.archive.ArchiveStatus;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.archive.Upkeep;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.BlockStore;
@@ -27,6 +28,7 @@ final class Keeper {
 
     private final Context context;
     private final Signer identity;
+    private final FormerKeys formerKeys;
     private final BlockStore store;
     private final StorageSettings settings;
     private final Pledges pledges;
@@ -46,10 +48,11 @@ final class Keeper {
     private volatile @Nullable Upkeep upkeep;
     private @Nullable Pledge own;
 
-    Keeper(Context context, Signer identity, Challenges challenges) {
+    Keeper(Context context, Signer identity, FormerKeys formerKeys, Challenges challenges) {
         this.challenges = challenges;
         this.context = context;
         this.identity = identity;
+        this.formerKeys = formerKeys;
         this.scrubber = new Scrubber(context.platform().random());
         this.store = context.follower().blocks();
         this.settings = context.settings().storage();
@@ -71,7 +74,7 @@ final class Keeper {
                 everArchivedHeight.accumulateAndGet(mark.height(), Math::max);
             }
             var owner = new Upkeep.Owner(
-                    context.self().name(), context.follower().epochs().domain(), identity);
+                    context.self().name(), context.follower().epochs().domain(), identity, formerKeys);
             upkeep = new Upkeep(
                     context.platform(),
                     store,

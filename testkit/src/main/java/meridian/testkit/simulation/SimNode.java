@@ -24,6 +24,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.follower.Departure;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.FollowerSettings;
@@ -275,7 +276,8 @@ public final class SimNode extends Host {
                 identitySigner(),
                 this::openingBalances,
                 world.tuning().ordering(),
-                followerSettings);
+                followerSettings,
+                FormerKeys.NONE);
         height = 0;
         hijack = seams;
         var started = new Replica(platform, config);

@@ -46,6 +46,7 @@ import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Commit;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
@@ -163,7 +164,15 @@ class RealThreadsTest {
         var settings = Stories.SETTINGS.withSizes(1500, 1, 16 << 10);
         var replica = new Replica(
                 platform,
-                new ReplicaConfig(genesis, SCHEME, name, identity, () -> OPENING, OrderingSettings.DEFAULT, settings));
+                new ReplicaConfig(
+                        genesis,
+                        SCHEME,
+                        name,
+                        identity,
+                        () -> OPENING,
+                        OrderingSettings.DEFAULT,
+                        settings,
+                        FormerKeys.NONE));
         replica.follower().listen(new Results(name));
         replica.start();
         running.put(name, new Running(platform, disk, replica));

@@ -20,7 +20,6 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Roster;
-import meridian.testkit.KnownBug;
 import meridian.testkit.TestPorts;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
@@ -144,7 +143,6 @@ class RunAgainTest {
     }
 
     @Test
-    @KnownBug("revoked the key that the gateway signs with")
     void aRotationRevokesNoKeyThatAGatewayStillReadsFromItsFormerFile() throws Exception {
         PublicKey held = KeyFile.read(dir.resolve("banks/B04/payment.key")).key();
         Path settings = cluster().settingsOf(cluster().process("gateway-1"));
@@ -154,12 +152,16 @@ class RunAgainTest {
         try {
             restartGateway();
             Files.writeString(settings, usual);
-            var _ = exitCode("bank rotate-key payment --bank B04");
+            assertEquals(1, exitCode("bank rotate-key payment --bank B04"));
             assertTrue(roster().requireBank("B04").mayPay(held), "it revoked the key that the gateway signs with");
         } finally {
             Files.writeString(settings, usual);
             restartGateway();
         }
+        run("bank rotate-key payment --bank B04");
+        assertEquals(
+                List.of(KeyFile.read(dir.resolve("banks/B04/payment.key")).key()),
+                roster().requireBank("B04").paymentKeys());
     }
 
     @Test

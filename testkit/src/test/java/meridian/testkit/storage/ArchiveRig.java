@@ -18,6 +18,7 @@ import meridian.protocol.port.Network;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.EpochChain;
 import meridian.replica.archive.Archive;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.archive.Upkeep;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
@@ -51,12 +52,23 @@ public final class ArchiveRig implements Platform, Loop {
         this(genesis, disk, objects, identity, LOG_SEGMENT_BYTES);
     }
 
+    ArchiveRig(Genesis genesis, Disk disk, ObjectStore objects, Signer identity, FormerKeys formerKeys) {
+        this(genesis, disk, objects, identity, formerKeys, LOG_SEGMENT_BYTES, StorageSettings.Retention.KEEP);
+    }
+
     ArchiveRig(Genesis genesis, Disk disk, @Nullable ObjectStore objects, Signer identity, int logSegmentBytes) {
-        this(genesis, disk, objects, identity, logSegmentBytes, StorageSettings.Retention.KEEP);
+        this(genesis, disk, objects, identity, FormerKeys.NONE, logSegmentBytes, StorageSettings.Retention.KEEP);
     }
 
     static ArchiveRig pledging(Genesis genesis, Disk disk, @Nullable ObjectStore objects) {
-        return new ArchiveRig(genesis, disk, objects, IDENTITY, LOG_SEGMENT_BYTES, StorageSettings.Retention.ARCHIVE);
+        return new ArchiveRig(
+                genesis,
+                disk,
+                objects,
+                IDENTITY,
+                FormerKeys.NONE,
+                LOG_SEGMENT_BYTES,
+                StorageSettings.Retention.ARCHIVE);
     }
 
     private ArchiveRig(
@@ -64,6 +76,7 @@ public final class ArchiveRig implements Platform, Loop {
             Disk disk,
             @Nullable ObjectStore objects,
             Signer identity,
+            FormerKeys formerKeys,
             int logSegmentBytes,
             StorageSettings.Retention retention) {
         this.disk = disk;
@@ -72,7 +85,7 @@ public final class ArchiveRig implements Platform, Loop {
         store = new BlockStore(this, settings, _ -> {});
         archive = new Archive(this, store);
         archive.open(EpochChain.of(genesis, Ed25519.SCHEME));
-        var owner = new Upkeep.Owner("standby-1", genesis.domain(Ed25519.SCHEME), identity);
+        var owner = new Upkeep.Owner("standby-1", genesis.domain(Ed25519.SCHEME), identity, formerKeys);
         upkeep = new Upkeep(this, store, archive, settings, owner, logSegmentBytes);
     }
 

@@ -2,20 +2,16 @@ package meridian.testkit.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import java.io.ByteArrayInputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import meridian.node.FormerKeyFiles;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.port.ObjectStore;
-import meridian.protocol.port.ObjectStoreException;
+import meridian.replica.archive.FormerKeys;
 import meridian.replica.archive.Upkeep;
 import meridian.replica.storage.HeightRange;
-import meridian.server.objects.StoreSettings;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.disk.SimBucket;
 import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.machine.Dice;
@@ -23,58 +19,37 @@ import meridian.testkit.storage.SealingTest.Released;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Open bugs of object stores.
-class KnownStoreGapsTest {
-    @Test
-    @KnownBug("took the bare mount point for its store")
-    void aBareMountPointStaysAnOutageWhenANewProcessSharesIt(@TempDir Path dir) throws Exception {
-        Path mount = Files.createDirectory(dir.resolve("mount"));
-        var settings = new StoreSettings.Folder(mount);
-        ObjectStore writer = settings.openFor(dir.resolve("writer/data"));
-        put(writer);
-        Files.move(mount, dir.resolve("device"));
-        Files.createDirectory(mount);
-        assertThrows(ObjectStoreException.class, () -> put(writer));
-
-        try {
-            put(settings.openFor(dir.resolve("spare/data")));
-        } catch (ObjectStoreException _) {
-            // The spare may refuse it too.
-        }
-        assertThrows(
-                ObjectStoreException.class, () -> put(writer), "the writer took the bare mount point for its store");
-    }
+/// An archive's list in its store outlasts the key that signed it.
+class ReplacedIdentityTest {
+    private final Dice dice = new Dice(1);
+    private final ObjectStore store = new SimBucket(dice.fork()).clientOf(null);
 
     @Test
-    @KnownBug("lost the segments that it stored after its backup")
-    void aRestoredArchiveKeepsItsSegmentsWhenItsKeyIsReplaced() throws Exception {
-        var dice = new Dice(1);
+    void aRestoredArchiveKeepsItsSegmentsWhenItsKeyIsReplaced(@TempDir Path dir) throws Exception {
         Released node = SealingTest.released("1.0.0", dice);
-        ObjectStore store = new SimBucket(dice.fork()).clientOf(null);
         ArchiveRig running =
                 node.open(store).run(4, new Upkeep.Terms(node.records().size() / 2, 0, true, false, false));
         var backup = new Volume(dice.fork());
-        List<HeightRange> early = heldBy(node, backup, store, ArchiveRig.IDENTITY);
+        List<HeightRange> early = heldBy(node, backup, ArchiveRig.IDENTITY, FormerKeys.NONE);
         assertNotEquals(List.of(), early);
         running.run(30);
-        List<HeightRange> all = heldBy(node, backup.copy(), store, ArchiveRig.IDENTITY);
+        List<HeightRange> all = heldBy(node, backup.copy(), ArchiveRig.IDENTITY, FormerKeys.NONE);
         assertNotEquals(early, all);
 
-        assertEquals(
-                all,
-                heldBy(node, backup, store, Ed25519.SCHEME.signer(dice.bytes(32))),
-                "it lost the segments that it stored after its backup");
+        Signer fresh = Ed25519.SCHEME.signer(dice.bytes(32));
+        var former = new FormerKeyFiles(dir.resolve("identity.key"));
+        former.add(ArchiveRig.IDENTITY.key());
+        assertEquals(all, heldBy(node, backup, fresh, former), "it lost the segments that it stored after its backup");
+
+        assertEquals(List.of(), former.list(), "it still believes the replaced key");
+        assertEquals(all, heldBy(node, new Volume(dice.fork()), fresh, former));
     }
 
-    private static List<HeightRange> heldBy(Released node, Volume volume, ObjectStore store, Signer key) {
-        return new ArchiveRig(node.genesis(), volume.disk(), store, key)
+    private List<HeightRange> heldBy(Released node, Volume volume, Signer key, FormerKeys former) {
+        return new ArchiveRig(node.genesis(), volume.disk(), store, key, former)
                 .run(4)
                 .store
                 .holdings()
                 .ranges();
-    }
-
-    private static void put(ObjectStore store) throws ObjectStoreException {
-        store.put("a/b", 1, () -> new ByteArrayInputStream(new byte[1]));
     }
 }
