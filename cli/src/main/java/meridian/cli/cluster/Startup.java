@@ -122,23 +122,37 @@ public final class Startup {
                 .toList();
     }
 
-    private static List<Entry> healthy(ClusterHttp http, List<Entry> waiting) {
+    private List<Entry> healthy(ClusterHttp http, List<Entry> waiting) {
         var probes = waiting.stream()
                 .map(process -> http.probe(process, "/health", PROBE_TIMEOUT))
                 .toList();
         var healthy = new ArrayList<Entry>();
         for (int i = 0; i < probes.size(); i++) {
-            if (probes.get(i).join().filter(Startup::isAsWellAsItGets).isPresent()) healthy.add(waiting.get(i));
+            Entry process = waiting.get(i);
+            var health = probes.get(i).join();
+            if (health.filter(answer -> isAsWellAsItGets(http, process, answer)).isPresent()) healthy.add(process);
         }
         return healthy;
     }
 
-    /// Waiting does not help a gateway whose bank the ledger will not let pay, and the cure may need it running.
-    private static boolean isAsWellAsItGets(HttpResponse<byte[]> health) {
+    /// A gateway's code is only its first bank's, so each of them is asked.
+    private boolean isAsWellAsItGets(ClusterHttp http, Entry process, HttpResponse<byte[]> health) {
         if (health.statusCode() == 200) return true;
-        if (!List.of("bank_suspended", "key_not_in_force").contains(Survey.errorIn(health, "error"))) return false;
-        Terminal.note(Survey.errorIn(health, "message"));
-        return true;
+        if (!isBarredFromPaying(health)) return false;
+        boolean isSettled = cluster.gateways().stream()
+                .flatMap(writer -> cluster.gatewaysOf(writer.bank()).stream())
+                .filter(gateway -> gateway.name().equals(process.name()))
+                .allMatch(gateway -> http.probe(gateway, "/health/" + gateway.bank(), PROBE_TIMEOUT)
+                        .join()
+                        .filter(own -> own.statusCode() == 200 || isBarredFromPaying(own))
+                        .isPresent());
+        if (isSettled) Terminal.note(Survey.errorIn(health, "message"));
+        return isSettled;
+    }
+
+    /// Waiting does not help a gateway whose bank the ledger will not let pay, and the cure may need it running.
+    private static boolean isBarredFromPaying(HttpResponse<byte[]> health) {
+        return List.of("bank_suspended", "key_not_in_force").contains(Survey.errorIn(health, "error"));
     }
 
     private void tend() throws IOException {

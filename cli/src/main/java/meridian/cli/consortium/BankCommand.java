@@ -13,7 +13,6 @@ import meridian.protocol.act.Change;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -102,12 +101,6 @@ public final class BankCommand extends CommandGroup {
     void removeNode(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        if (RemovedNodes.has(cluster, node)) return;
-        OwnBank own = OwnBank.owning(cluster, node);
-        KnownRoster known = KnownRoster.of(cluster);
-        Roster roster =
-                known.isCurrent() ? known.roster() : OwnNodes.stateOf(cluster).roster();
-        if (roster.node(node) != null) own.enact(new Change.RemoveNode(node));
-        RemovedNodes.drop(cluster, cluster.node(node));
+        if (!RemovedNodes.has(cluster, node)) new NodeChanges(cluster, node).remove();
     }
 }

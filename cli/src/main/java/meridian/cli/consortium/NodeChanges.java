@@ -16,6 +16,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Ports;
 import meridian.cli.cluster.Processes;
+import meridian.cli.cluster.RemovedNodes;
 import meridian.cli.cluster.Startup;
 import meridian.cli.layout.BankFolder;
 import meridian.node.NodeSettings;
@@ -28,12 +29,13 @@ import meridian.protocol.roster.Address;
 import meridian.replica.membership.MembershipState;
 import meridian.transport.process.DurableFiles;
 
-/// Changes a node's identity key or address, on the ledger and in its files.
+/// Changes a node's identity key or address, or removes it, on the ledger and in its files.
 ///
 /// Peers hang up on the old one the moment that they execute the act, perhaps before this node has the block. So the
 /// node switches in any case, and goes back if the ledger turns out not to know the new one.
 final class NodeChanges {
     private static final Duration BEFORE_CUT_OFF = Duration.ofSeconds(3);
+    private static final int MAX_OFFERS = 10;
 
     private interface Edit {
         void make() throws IOException;
@@ -100,6 +102,34 @@ final class NodeChanges {
         DurableFiles.delete(unfinished);
     }
 
+    /// The node may be the folder's only one, and is cut off before it hears of its removal. A gateway sees that.
+    void remove() throws IOException, InterruptedException {
+        try (var nodes = new OwnNodes(cluster)) {
+            Act.Governance act = own.signed(new Change.RemoveNode(node.name()));
+            for (int offers = 0; isListed(nodes); offers++) {
+                if (offers == MAX_OFFERS) throw notInEffect();
+                if (nodes.enactWithin(BEFORE_CUT_OFF, act)) break;
+            }
+        }
+        RemovedNodes.drop(cluster, node);
+    }
+
+    /// A node that is behind may lack one that was admitted since, whose keys would then stay in force.
+    private boolean isListed(OwnNodes nodes) throws IOException {
+        KnownRoster known = KnownRoster.of(cluster);
+        if (known.isCurrent()) return known.roster().node(node.name()) != null;
+        boolean isCurrent = nodes.areCurrent();
+        if (OwnNodes.stateOf(cluster).roster().node(node.name()) != null) return true;
+        if (isCurrent) return false;
+        throw new CommandFailure("no gateway or node here is up to date, so none can tell whether the ledger lists "
+                + node + "; see 'meridian status'");
+    }
+
+    private static CommandFailure notInEffect() {
+        return new CommandFailure(
+                "the change has not taken effect, and still may; see 'meridian status', and run this again");
+    }
+
     private Before before() throws IOException {
         Address advertised =
                 OwnNodes.stateOf(cluster).roster().requireNode(node.name()).address();
@@ -132,8 +162,7 @@ final class NodeChanges {
         }
         undo.make();
         if (wasRunning) restart();
-        throw new CommandFailure(
-                "the change has not taken effect, and still may; see 'meridian status', and run this again");
+        throw notInEffect();
     }
 
     private void restart() throws IOException, InterruptedException {

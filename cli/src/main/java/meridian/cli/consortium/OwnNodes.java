@@ -102,6 +102,18 @@ public final class OwnNodes implements AutoCloseable {
                 .isPresent();
     }
 
+    /// Whether any is up to date and sees progress.
+    boolean areCurrent() {
+        return cluster.nodes().stream()
+                .limit(MAX_ASKED)
+                .map(node -> http.probe(node, "/health", TIMEOUT))
+                .toList()
+                .stream()
+                .anyMatch(health -> health.join()
+                        .filter(answer -> answer.statusCode() == 200)
+                        .isPresent());
+    }
+
     boolean awaitRoster(Predicate<Roster> condition) throws InterruptedException {
         return awaitState(state -> condition.test(state.roster()));
     }

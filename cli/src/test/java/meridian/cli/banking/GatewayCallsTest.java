@@ -20,6 +20,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.Startup;
 import meridian.cli.payment.BankGateway;
 import meridian.client.Status;
 import meridian.gateway.api.Api;
@@ -96,6 +97,17 @@ class GatewayCallsTest {
                 "/gateway-2/v1/accounts/B02-1?min_height=394&own_floor=false",
                 List.copyOf(asked).getLast());
         assertEquals(400, http.floor());
+    }
+
+    @Test
+    void aStartWaitsForTheOtherBanksOfAProcessWithOneThatIsSuspended() throws Exception {
+        var banks = List.of(gateway("gateway-1", "B01"), gateway("gateway-1", "B02"));
+        var file = new ClusterFile(1, "genesis.json", 1, 1, false, null, null, List.of(), banks, List.of());
+        String suspended = "503 {'error': 'bank_suspended', 'message': 'B01 cannot pay'}";
+        answers.addAll(List.of(suspended, suspended, "503 {'error': 'opening'}", suspended, suspended, "200 {}"));
+
+        new Startup(new Cluster(cluster.dir(), file)).awaitServing(List.of(banks.getFirst()));
+        assertEquals(List.of(), List.copyOf(answers), "it did not wait for B02");
     }
 
     @Test

@@ -26,6 +26,7 @@ public record Alarm(Code code, String detail) {
         FENCED,
         TIME_AHEAD,
         HEAP_TOO_SMALL,
+        AUDIT_STUCK,
         STORE_FAILING,
         BANK_SUSPENDED,
         NO_KEY_IN_FORCE,
@@ -58,6 +59,10 @@ public record Alarm(Code code, String detail) {
                     seen.name() + " has a heap of " + heap + " MiB, and the banks may grow the state until it needs "
                             + totals.heapNeededMebibytes() + "; restart it"));
         }
+        String obstacle = seen.catchup().auditObstacle();
+        if (obstacle != null)
+            alarms.add(
+                    new Alarm(Code.AUDIT_STUCK, seen.name() + " cannot audit the blocks that it skipped: " + obstacle));
         String storeFailure = seen.catchup().storage().storeFailure();
         if (storeFailure != null)
             alarms.add(new Alarm(Code.STORE_FAILING, "the object store of " + seen.name() + ": " + storeFailure));

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -165,20 +166,20 @@ public final class Accountability implements Part {
         if (roster.roleOf(self) == Role.WATCHER) checked = block.commit();
     }
 
-    /// On a watcher, checks the batch signatures of certified blocks, on the caller's thread. That comes before they
-    /// are
-    /// executed or stored, so no restart finds a block that is still unchecked.
+    /// On a watcher, checks the batch signatures of certified blocks, on the caller's thread. That and any alarm
+    /// come before they are executed or stored, so no restart finds a block that is unchecked or a fault forgotten.
     public void inspect(List<StoredBlock> blocks) {
         Role role = roster.roleOf(self);
         // A node that joined after the genesis may learn that it is a watcher from one of these blocks.
         if (role != null && role != Role.WATCHER) return;
         EpochChain chain = epochs;
+        var found = new ConcurrentLinkedQueue<Alarm>();
         StoredBlock.checkAll(blocks, platform, stored -> {
             Faults.ofSignatures(stored.block(), chain.domain())
-                    .ifPresent(fault ->
-                            loop.post(() -> raise(Alarm.of(stored.height(), fault, stored.certificate(), epochs))));
+                    .ifPresent(fault -> found.add(Alarm.of(stored.height(), fault, stored.certificate(), chain)));
             return stored;
         });
+        found.forEach(this::raise);
     }
 
     public void follow(EpochChain chain) {

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import meridian.protocol.proof.EpochChain;
 import org.jspecify.annotations.Nullable;
 
-/// The alarm that a node shows, which is the lowest that it has raised. On one loop, except for [#current].
+/// The alarm that a node shows, which is the lowest that it has raised. Any thread.
 final class Alarms {
     private static final System.Logger LOG = System.getLogger(Alarms.class.getName());
 
@@ -22,7 +22,7 @@ final class Alarms {
         return current;
     }
 
-    void raise(Alarm next, EpochChain epochs) {
+    synchronized void raise(Alarm next, EpochChain epochs) {
         Alarm known = current;
         boolean addsNothing = known != null
                 && (known.height() < next.height()
@@ -34,7 +34,7 @@ final class Alarms {
     }
 
     /// Ends the alarms of a fork that a restart ceremony has settled, or they would hide every later one.
-    void follow(EpochChain epochs) {
+    synchronized void follow(EpochChain epochs) {
         if (current == null) return;
         for (Alarm alarm : files.alarms()) {
             if (!alarm.isSettledBy(epochs)) continue;

@@ -83,7 +83,8 @@ public final class CaseFiles {
         folder.sync();
     }
 
-    private void store(String name, Writable content) {
+    /// An alarm may come from another thread than the rest.
+    private synchronized void store(String name, Writable content) {
         var bytes = new Bytes(content.encoded());
         try (Disk.File file = folder.open(PARTIAL)) {
             file.truncate(0);

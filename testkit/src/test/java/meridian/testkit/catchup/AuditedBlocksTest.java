@@ -50,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AuditedBlocksTest {
     private final Consortium consortium = busy(plan(1).standbys(1).watchers(1));
     private final SimNode watcher = consortium.node("watcher-1");
+    private final List<Long> forgedHeights = new ArrayList<>();
 
     @Test
     void anEmptyWatcherChecksEveryBlockThatItsFirstSnapshotSkipped() {
@@ -117,6 +118,7 @@ class AuditedBlocksTest {
 
         Alarm alarm = requireNonNull(alarm());
         assertTrue(alarm.fault().contains(isInASignature ? "is not signed" : "another state"), alarm.fault());
+        assertTrue(forgedHeights.contains(alarm.height()), alarm.height() + " is none of " + forgedHeights);
         assertFalse(alarm.signers().isEmpty());
         assertNotNull(unaudited());
     }
@@ -126,6 +128,27 @@ class AuditedBlocksTest {
         forge(true, this::withAFalseSignature);
         consortium.await("the alarm", () -> alarm() != null);
         assertTrue(requireNonNull(alarm()).fault().contains("is not signed"));
+        assertEquals(forgedHeights.getFirst(), requireNonNull(alarm()).height());
+    }
+
+    @Test
+    void theAlarmIsOnDiskBeforeItsBlockGoesOn() {
+        var forged = new ArrayList<StoredBlock>();
+        watcher.replica().catchup().inspectWith(blocks -> {
+            for (StoredBlock real : blocks) {
+                if (!forged.isEmpty() || real.block().batches().isEmpty()) continue;
+                forged.add(withAFalseSignature(real));
+                watcher.replica().accountability().inspect(forged);
+                Disk evidence = watcher.disk().disk().folder("evidence");
+                assertTrue(evidence.list().contains(real.height() + ".alarm"), "a kill now would lose the alarm");
+            }
+        });
+        consortium.checker().distrust(watcher.name());
+        consortium.await("a block with a batch", () -> !forged.isEmpty());
+        watcher.cutPower();
+        watcher.start();
+        consortium.awaitCaughtUp(watcher);
+        assertEquals(forged.getFirst().height(), requireNonNull(alarm()).height());
     }
 
     /// A restart replays stored blocks without looking at their signatures.
@@ -201,6 +224,7 @@ class AuditedBlocksTest {
                     continue;
                 }
                 StoredBlock forged = change.apply(real);
+                forgedHeights.add(forged.height());
                 records.add(new Bytes(forged.encoded()));
                 var anchor = Anchor.of(requireNonNull(forged.certificate()));
                 return List.of(new Blocks(run.first(), follows, false, run.handovers(), records, anchor));

@@ -1,19 +1,26 @@
 package meridian.testkit.live;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import meridian.cli.Main;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Processes;
+import meridian.cli.cluster.Startup;
 import meridian.cli.consortium.OwnNodes;
 import meridian.node.NodeSettings;
 import meridian.protocol.crypto.PublicKey;
@@ -260,6 +267,54 @@ class RunAgainTest {
         }
     }
 
+    @Test
+    void theOnlyNodeOfAFolderIsRemovedInOneRun() throws Exception {
+        Path file = dir.resolve("late.json");
+        run("propose add-node watcher-late=127.0.0.1:" + (basePort + 46) + " --bank B01 --out " + file);
+        approveAndEnact(file);
+        run("up");
+        Cluster whole = cluster();
+        var alone = whole.file();
+        for (var node : whole.nodes()) {
+            if (!node.name().equals("watcher-late")) alone = alone.withoutNode(node);
+        }
+        new Cluster(dir, alone).save();
+        try {
+            run("bank remove-node watcher-late");
+        } finally {
+            new Cluster(dir, whole.file().withoutNode(whole.node("watcher-late"))).save();
+            new Processes(whole).kill(whole.node("watcher-late"));
+        }
+        assertNull(roster().node("watcher-late"));
+    }
+
+    @Test
+    void aNodeIsNotSetAsideOnTheWordOfNodesThatMayBeBehind() throws Exception {
+        run("propose add-node watcher-maybe=127.0.0.1:" + (basePort + 48) + " --bank B01 --out "
+                + dir.resolve("maybe.json"));
+        run("down");
+        try {
+            new Startup(cluster()).startListening(List.of(cluster().node("watcher-1")));
+            awaitIsolated(cluster().node("watcher-1"));
+            assertEquals(1, exitCode("bank remove-node watcher-maybe"));
+        } finally {
+            run("up");
+        }
+        run("bank remove-node watcher-maybe");
+    }
+
+    private static void awaitIsolated(Entry node) throws Exception {
+        try (var http = new ClusterHttp(cluster())) {
+            for (int tries = 0; tries < 600; tries++) {
+                var answer = http.probe(node, "/health", Duration.ofSeconds(2)).join();
+                if (answer.filter(response -> new String(response.body(), UTF_8).contains("isolated"))
+                        .isPresent()) return;
+                Thread.sleep(100);
+            }
+        }
+        fail(node + " does not call itself isolated");
+    }
+
     private static void restartGateway() {
         run("down gateway-1");
         run("start gateway-1");
@@ -275,6 +330,10 @@ class RunAgainTest {
     private static void enact(String change) {
         Path file = dir.resolve(change.substring(0, 6) + ".json");
         run("propose " + change + " --out " + file);
+        approveAndEnact(file);
+    }
+
+    private static void approveAndEnact(Path file) {
         for (String bank : List.of("B01", "B02", "B03", "B04")) run("approve " + file + " --bank " + bank);
         run("enact " + file);
     }
