@@ -7,8 +7,7 @@
 **Cause.** Version 1 asks for `funding_approvals` banks, which 1.0.0 set to three, and only more than two thirds of the banks could change that.
 
 **Fix.** The members raise the parameter to over a third of the banks by an act of their own, as soon as they run this release. No rule
-changes, so old blocks replay alike. The act takes f+1 members' signatures, since a liar could otherwise have it ordered under 2.0.0, which
-refuses it, and so spoil every later replay.
+changes, so old blocks replay alike. The act takes f+1 members' signatures, and [counts in no block of an earlier release](bug-new-act-in-an-old-block.md).
 
 **Test.** `SafeguardTest`.
 

@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Version 1 has no [Descent], and gets no votes. It is the form of a ledger's older blocks, and of a restart
 /// ceremony's block, which nobody proposes.
+///
+/// Version 3 differs from version 2 only in its number and its hash, and is for blocks with acts. No member of an
+/// earlier release can have voted for one, so execution knows which acts were known when the block was certified.
 public final class BlockHeader implements Writable {
+    public static final int LATEST_VERSION = 3;
+
+    private final int version;
     private final long epoch;
     private final long view;
     private final long height;
@@ -40,6 +46,20 @@ public final class BlockHeader implements Writable {
             List<Hash> batches,
             List<Bytes> acts,
             @Nullable Descent descent) {
+        this(versionFor(acts, descent), epoch, view, height, parent, timeMillis, batches, acts, descent);
+    }
+
+    private BlockHeader(
+            int version,
+            long epoch,
+            long view,
+            long height,
+            Hash parent,
+            long timeMillis,
+            List<Hash> batches,
+            List<Bytes> acts,
+            @Nullable Descent descent) {
+        this.version = version;
         this.epoch = epoch;
         this.view = view;
         this.height = height;
@@ -54,6 +74,11 @@ public final class BlockHeader implements Writable {
     public BlockHeader(
             long epoch, long view, long height, Hash parent, long timeMillis, List<Hash> batches, List<Bytes> acts) {
         this(epoch, view, height, parent, timeMillis, batches, acts, null);
+    }
+
+    private static int versionFor(List<Bytes> acts, @Nullable Descent descent) {
+        if (descent == null) return 1;
+        return acts.isEmpty() ? 2 : LATEST_VERSION;
     }
 
     public long epoch() {
@@ -98,7 +123,7 @@ public final class BlockHeader implements Writable {
     }
 
     public int version() {
-        return descent == null ? 1 : 2;
+        return version;
     }
 
     /// Not in version 1.
@@ -127,7 +152,7 @@ public final class BlockHeader implements Writable {
     public CompactHeader compact() {
         Descent from = descent();
         Hash contents = Sha256.of(
-                "block-contents/2", out -> out.list(batches).list(acts).optional(from.opening()));
+                "block-contents/" + version, out -> out.list(batches).list(acts).optional(from.opening()));
         return new CompactHeader(
                 epoch,
                 view,
@@ -152,9 +177,17 @@ public final class BlockHeader implements Writable {
         return new BlockHeader(epoch, view, height, parent, otherTimeMillis, otherBatches, otherActs, descent);
     }
 
+    /// This header in its own version, for a coding that leaves out what follows from elsewhere.
+    ///
+    /// @param otherDescent null only in version 1
+    public BlockHeader filled(Hash otherParent, List<Hash> otherBatches, @Nullable Descent otherDescent) {
+        return new BlockHeader(version, epoch, view, height, otherParent, timeMillis, otherBatches, acts, otherDescent);
+    }
+
     public static BlockHeader read(Reader in) {
-        int version = in.version(2);
+        int version = in.version(LATEST_VERSION);
         return new BlockHeader(
+                version,
                 in.u64(),
                 in.u64(),
                 in.u64(),
@@ -171,7 +204,7 @@ public final class BlockHeader implements Writable {
 
     @Override
     public void write(Writer out) {
-        out.version(version()).u64(epoch).u64(view).u64(height).put(parent).u64(timeMillis);
+        out.version(version).u64(epoch).u64(view).u64(height).put(parent).u64(timeMillis);
         out.list(batches).list(acts);
         if (descent != null) out.put(descent);
     }
@@ -192,6 +225,6 @@ public final class BlockHeader implements Writable {
     }
 
     BlockHeader withBatches(List<Hash> hashes) {
-        return with(timeMillis, hashes, acts);
+        return filled(parent, hashes, descent);
     }
 }

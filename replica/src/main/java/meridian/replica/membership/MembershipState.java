@@ -62,7 +62,7 @@ public final class MembershipState implements Writable {
     /// Why a block at that moment would refuse the act, or nothing if it would take effect.
     public Optional<String> refusalOf(Bytes act, Moment now) {
         try {
-            var _ = judged(draft(now, 1, 0), act);
+            var _ = judged(draft(now, 1, 0), act, BlockHeader.LATEST_VERSION);
             return Optional.empty();
         } catch (MalformedException refusal) {
             return Optional.of(String.valueOf(refusal.getMessage()));
@@ -72,7 +72,7 @@ public final class MembershipState implements Writable {
     /// Whether a block at that moment would enact the act. It does all that execution will, and so has the JVM link
     /// that code beforehand: a process seldom sees two acts, and every bank waits while one ends an epoch.
     boolean wouldEnact(Bytes act, Moment now) {
-        MembershipState after = afterOrUnchanged(act, draft(now, 1, 0));
+        MembershipState after = afterOrUnchanged(act, draft(now, 1, 0), BlockHeader.LATEST_VERSION);
         return !after.roster.equals(roster) || !after.hash.equals(hash);
     }
 
@@ -142,12 +142,13 @@ public final class MembershipState implements Writable {
         int proposer = block.version() == 1
                 ? roster.committee().leaderSeat(block.view())
                 : block.descent().proposer();
-        return afterOrUnchanged(act, draft(new Moment(block.height(), block.timeMillis()), block.view(), proposer));
+        var now = new Moment(block.height(), block.timeMillis());
+        return afterOrUnchanged(act, draft(now, block.view(), proposer), block.version());
     }
 
-    private MembershipState afterOrUnchanged(Bytes act, Draft draft) {
+    private MembershipState afterOrUnchanged(Bytes act, Draft draft, int headerVersion) {
         try {
-            return draft.enact(judged(draft, act));
+            return draft.enact(judged(draft, act, headerVersion));
         } catch (MalformedException _) {
             return this;
         }
@@ -158,8 +159,10 @@ public final class MembershipState implements Writable {
     }
 
     /// Refills, notices and reprieves change no roster, and are left out of the list of acts.
-    private Enactment.@Nullable Deed judged(Draft draft, Bytes act) {
-        return switch (Act.fromBytes(act)) {
+    private Enactment.@Nullable Deed judged(Draft draft, Bytes bytes, int headerVersion) {
+        Act act = Act.fromBytes(bytes);
+        KnownActs.requireKnown(act, headerVersion, rules().at(draft.now.height()));
+        return switch (act) {
             case Act.Swap swap -> SeatRules.swap(draft, swap);
             case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());
             case Act.DatedVotingKey key -> SeatRules.datedVotingKey(draft, key);

@@ -10,9 +10,6 @@ import meridian.protocol.roster.Roster;
 
 /// Version 1 of the rules lets `funding_approvals` banks create money, and release 1.0.0 set that to three. Old blocks
 /// must replay as they ran, so the members raise the parameter by an act, to the third that version 2 asks for.
-///
-/// Anyone could work the number out. The act still takes the word of f+1 members, or a liar could have had it ordered
-/// under an earlier release, which refused it, and the replay would differ.
 final class SafeguardRules {
     private SafeguardRules() {}
 

@@ -49,14 +49,6 @@ final class Headers {
             descent = new Descent(
                     descent.proposer(), descent.successor(), ancestors, descent.lineage(), descent.opening());
         }
-        return new BlockHeader(
-                header.epoch(),
-                header.view(),
-                header.height(),
-                parent,
-                header.timeMillis(),
-                batches,
-                header.acts(),
-                descent);
+        return header.filled(parent, batches, descent);
     }
 }

@@ -24,9 +24,11 @@ import meridian.protocol.act.Moment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
@@ -188,8 +190,12 @@ public final class Consortium {
     }
 
     Act.Conviction conviction(Signer key, SigningDomain ledger) {
+        return conviction(key, ledger, block -> new Vote(Vote.Kind.NOTARIZE, 1, 1, 1, block));
+    }
+
+    Act.Conviction conviction(Signer key, SigningDomain ledger, Function<Hash, Vote> voteFor) {
         Function<Hash, Signed<Vote>> votes = block -> {
-            var vote = new Vote(Vote.Kind.NOTARIZE, 1, 1, 1, block);
+            Vote vote = voteFor.apply(block);
             return new Signed<>(vote, 0, ledger.sign(key, vote));
         };
         return new Act.Conviction(
@@ -221,15 +227,25 @@ public final class Consortium {
     /// Executes a block and says whether anything changed. The state must survive its own encoding.
     boolean execute(long view, Act... acts) {
         now = new Moment(now.height() + 1, now.timeMillis());
-        var bytes = Stream.of(acts).map(Act::toBytes).toList();
         Hash before = state.hash();
-        state = state.apply(new BlockHeader(
-                roster().committee().epoch(), view, now.height(), Hash.ZERO, now.timeMillis(), List.of(), bytes));
+        state = state.apply(header(view == Act.Restart.VIEW ? 1 : BlockHeader.LATEST_VERSION, view, acts));
         assertEquals(
                 state.hash(),
                 Reader.decode(state.encoded(), in -> MembershipState.read(in, domain))
                         .hash());
         return !before.equals(state.hash());
+    }
+
+    /// A header at the present moment, as a release that writes this version has it.
+    BlockHeader header(int version, long view, Act... acts) {
+        int leader = roster().committee().leaderSeat(view);
+        var descent = version == 1 ? null : new Descent(leader, leader, Peaks.EMPTY, Hash.ZERO, null);
+        var bytes = Stream.of(acts).map(Act::toBytes).toList();
+        long epoch = roster().committee().epoch();
+        var header = new BlockHeader(epoch, view, now.height(), Hash.ZERO, now.timeMillis(), List.of(), bytes, descent);
+        byte[] encoded = header.encoded();
+        if (version == 2) encoded[0] = (byte) 130;
+        return Reader.decode(encoded, BlockHeader::read);
     }
 
     void enact(Act act) {

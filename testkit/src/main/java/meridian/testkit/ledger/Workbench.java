@@ -15,11 +15,13 @@ import meridian.protocol.act.Wait;
 import meridian.protocol.act.Word;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Peaks;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signer;
@@ -139,10 +141,14 @@ public final class Workbench {
         return advance(Batch.opening(domain, payer(bank), bank, heads.get(bank).opening(), nonce));
     }
 
-    /// The block of the next height.
+    /// The block of the next height. One with acts has a header of the latest version, which admits them all.
     public Block block(List<Batch> batches, List<Bytes> acts) {
-        long epoch = ledger.roster().committee().epoch();
-        return Block.of(epoch, 1, ledger.height() + 1, ledger.commit().block(), timeMs, batches, acts);
+        Committee committee = ledger.roster().committee();
+        Hash parent = ledger.commit().block();
+        if (acts.isEmpty()) return Block.of(committee.epoch(), 1, ledger.height() + 1, parent, timeMs, batches, acts);
+        int leader = committee.leaderSeat(1);
+        return new ChainEnd(committee.epoch(), 1, ledger.height(), parent, Peaks.EMPTY, Hash.ZERO, leader)
+                .childBlock(timeMs, batches, acts, leader, null);
     }
 
     public ExecutedBlock execute(List<Batch> batches) {

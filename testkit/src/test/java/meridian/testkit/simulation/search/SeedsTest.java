@@ -52,9 +52,9 @@ class SeedsTest {
         assertTrue(Plot.LIARS.run(seed).get(Measure.LIARS_LONGEST_WAIT_MS) > 0);
     }
 
-    /// Their liars' disks were copied while a block was under way.
+    /// Their liars' disks were copied while a block was under way, or before a liar had signed its result.
     @ParameterizedTest
-    @ValueSource(longs = {365, 493})
+    @ValueSource(longs = {365, 493, 5425, 5491, 7000490})
     void forksThatOnceDidNotComeAboutAreMadeAndProved(long seed) {
         assertDoesNotThrow(() -> Plot.FORKS.run(seed));
     }

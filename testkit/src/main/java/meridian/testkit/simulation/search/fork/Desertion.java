@@ -50,7 +50,7 @@ final class Desertion {
 
     void play() {
         Consortium consortium = scene.consortium();
-        scene.awaitPause();
+        scene.await("a pause", scene::isPaused);
         BlockHeader root = scene.overheard().newest();
         List<Puppet> puppets = scene.takeOverLiars();
         List<SimNode> honest = scene.honest();

@@ -23,8 +23,8 @@ record Rollback(Scene scene, Reach first, Reach second, boolean endsEpoch) {
     void play() {
         Consortium consortium = scene.consortium();
         List<SimNode> honest = scene.honest();
-        // Both sides would hold the liars' votes for a block under way, and the fence would notice that they are lost.
-        scene.awaitPause();
+        // Both sides would hold what a liar signs for a block under way, and its fence would notice that it is lost.
+        scene.await("a pause", () -> scene.isPaused() && scene.liars().stream().allMatch(scene.overheard()::isDone));
         Map<SimNode, Volume> images = new LinkedHashMap<>();
         scene.liars().forEach(liar -> images.put(liar, liar.disk().copy()));
         // Whatever was proposed so far may be in both sides' chains.

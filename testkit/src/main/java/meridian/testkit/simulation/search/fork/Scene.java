@@ -44,9 +44,9 @@ record Scene(
         liars.forEach(Host::kill);
     }
 
-    /// Until every block that has been proposed is certified.
-    void awaitPause() {
-        await("a pause", () -> consortium.height() == overheard.newest().height());
+    /// Whether every block that has been proposed is certified.
+    boolean isPaused() {
+        return consortium.height() == overheard.newest().height();
     }
 
     void await(String what, BooleanSupplier condition) {

@@ -1,0 +1,25 @@
+# A liar's act in an old block replayed to another result
+
+**Found by** a model-run review of the new acts, and shown by a unit test.
+
+**How it showed.** Voters do not read acts, so a lying leader can have any bytes ordered, and execution refuses what it cannot read. A liar that knew the next
+release's format could have its own dated request for a key ordered under 2.0.0 or 1.0.0. This build enacted it in the replay of that block, and so reached
+another root than the certified one: at the first start after the upgrade, and in every audit. The same held for:
+
+- a standstill or a safeguard, which two liars can sign with one member that has upgraded early;
+- under 1.0.0, a liar's conviction of itself by votes of version 2, and its treasury key once the switch of the rules was agreed. 2.0.0 has this fault too.
+
+**Cause.** Nothing in a block said which acts its voters knew. The version of the rules does not, since a release adds acts without a switch.
+
+**Fix.** A header with acts is now of version 3, which no earlier release can read, and its hash covers that. Execution refuses an act that is newer than its
+header (`KnownActs`). Operations need nothing of the kind, since a batch that a release cannot read is in none of its blocks.
+
+**Test.** `ReleasedBlocksTest`, in which every case of an act failed before. The changes to the rules since 80fac96 and d97caa40 were read line by line. The
+acts of the membership tests, damaged ones included, were also put into headers of versions 1 and 2 and run on the releases' own jars: 406 blocks on 1.0.0
+and 1,266 on 2.0.0 gave the same hash as this build. Operations were compared by reading, and by the releases' fixtures.
+
+**Cost.** A version of the header. The next release that adds an act needs another.
+
+**What cannot be had.** A block of 1.0.0 that was still under way at an upgrade to 2.0.0 was executed by 2.0.0. If a liar put one of the last-named acts into
+just that block, the two releases give different results for the same bytes and state, and no rule can match both. This build follows 1.0.0, whose blocks are
+all the others. Only a replay of that old block would differ, and report it.
