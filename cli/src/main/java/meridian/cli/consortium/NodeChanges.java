@@ -14,7 +14,6 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.cli.cluster.Ports;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.RemovedNodes;
 import meridian.cli.cluster.Startup;
@@ -94,7 +93,7 @@ final class NodeChanges {
             return;
         }
         // A node that cannot listen at its new address could not hear of its move back.
-        if (next.port() != before().listen().port()) Ports.requireFree(next.port());
+        if (next.port() != before().listen().port()) OwnPorts.requireFree(cluster, node.name(), next.port());
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         // Only this act counts: a node that is behind may list the address from before its last move.

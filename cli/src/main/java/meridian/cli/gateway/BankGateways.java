@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.cli.cluster.Ports;
+import meridian.cli.consortium.OwnPorts;
 import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
@@ -84,10 +84,7 @@ record BankGateways(Cluster cluster, String bank) {
         for (Entry earlier : cluster.file().spares()) {
             if (earlier.bank().equals(bank) && earlier.url().equals(url)) return earlier;
         }
-        if (cluster.processes().stream().anyMatch(process -> process.url().equals(url))) {
-            throw new CommandFailure("another process of the cluster has the port " + port);
-        }
-        Ports.requireFree(port);
+        OwnPorts.requireFree(cluster, name, port);
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
         FolderStore.passNotesOn(GatewaySettings.read(cluster.settingsOf(writer)).data(), cluster.folderOf(spare));

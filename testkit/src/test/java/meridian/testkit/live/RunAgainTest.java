@@ -295,7 +295,7 @@ class RunAgainTest {
         run("down");
         try {
             new Startup(cluster()).startListening(List.of(cluster().node("watcher-1")));
-            awaitIsolated(cluster().node("watcher-1"));
+            awaitHealth("watcher-1", "isolated");
             assertEquals(1, exitCode("bank remove-node watcher-maybe"));
         } finally {
             run("up");
@@ -303,16 +303,46 @@ class RunAgainTest {
         run("bank remove-node watcher-maybe");
     }
 
-    private static void awaitIsolated(Entry node) throws Exception {
+    @Test
+    void nobodyGetsThePortOfANodeThatIsStopped() throws Exception {
+        int port = roster().requireNode("watcher-1").address().port();
+        run("down watcher-1");
+        try {
+            assertEquals(1, exitCode("gateway add-spare B01 --port " + port));
+            assertEquals(1, exitCode("bank move core-1 127.0.0.1:" + port));
+        } finally {
+            run("start watcher-1");
+        }
+    }
+
+    @Test
+    void aWatcherThatCannotAuditWhatItSkippedRaisesAnAlarm() throws Exception {
+        Path settings = cluster().settingsOf(cluster().node("watcher-1"));
+        byte[] usual = Files.readAllBytes(settings);
+        run("down watcher-1");
+        DurableFiles.deleteTree(NodeSettings.read(settings).data());
+        Files.write(settings, Json.toBytes(Json.parse(usual).asObject().put("opening_balances", "absent")));
+        try {
+            run("start watcher-1");
+            awaitHealth("watcher-1", "audit_stuck");
+        } finally {
+            Files.write(settings, usual);
+            run("down watcher-1");
+            run("start watcher-1");
+        }
+    }
+
+    private static void awaitHealth(String name, String code) throws Exception {
+        Entry node = cluster().node(name);
         try (var http = new ClusterHttp(cluster())) {
             for (int tries = 0; tries < 600; tries++) {
                 var answer = http.probe(node, "/health", Duration.ofSeconds(2)).join();
-                if (answer.filter(response -> new String(response.body(), UTF_8).contains("isolated"))
+                if (answer.filter(response -> new String(response.body(), UTF_8).contains(code))
                         .isPresent()) return;
                 Thread.sleep(100);
             }
         }
-        fail(node + " does not call itself isolated");
+        fail(node + " does not say " + code);
     }
 
     private static void restartGateway() {
