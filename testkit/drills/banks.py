@@ -192,16 +192,18 @@ class Consortium:
         self.admitted.add(bank.name)
         bank.run("up", *up_options)
 
-    def restart(self, parties, after_a_fork=False, may_void=False):
-        """Holds the restart ceremony, and returns the folder of its files."""
+    def restart(self, parties, after_a_fork=False, may_void=False, told=0):
+        """Holds the restart ceremony, and returns the folder of its files. `told` is the first bank's newest answer."""
         reports = self.shared / f"restart-{time.monotonic_ns()}"
-        at_once(lambda bank: bank.run("restart", "report", "--out", reports), parties)
+        receipted = max((json.loads(file.read_text())["height"] for file in self.receipts), default=0)
+        seen = {bank: max(receipted, told if bank is parties[0] else 0) for bank in parties}
+        at_once(lambda bank: bank.run("restart", "report", "--highest-seen", seen[bank], "--out", reports), parties)
         if after_a_fork:
             parties = self.agree_on_a_branch(parties, reports)
         plan = reports / "restart.json"
         consent = ["--void-lost-blocks"] if may_void or after_a_fork else []
         parties[0].run("restart", "plan", *consent, "--out", plan, *reports.glob("*.report.json"))
-        for bank in parties:
+        for bank in parties * 3:
             bank.run("restart", "sign", *consent, plan)
         at_once(lambda bank: bank.run("restart", "finish", plan), parties)
         return reports

@@ -60,7 +60,7 @@ public final class Replica implements Part {
         SigningDomain domain = genesis.domain(config.scheme());
         String name = config.name();
         follower = new Follower(host, genesis, config.scheme(), name, config.follower(), config.openingBalances());
-        abstention = new Abstention(host.disk(), follower::epochs);
+        abstention = new Abstention(config.signedRestart(), follower);
         Platform platform = abstention.muting(host);
         catchup = new Catchup(platform, follower, config.identity(), config.formerKeys(), new AboveCatchup());
         ordering = new Ordering(

@@ -8,6 +8,7 @@ import meridian.protocol.witness.WitnessSettings;
 import meridian.replica.archive.FormerKeys;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.restart.Abstention;
 import meridian.replica.seat.OrderingSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param openingBalances loads the genesis's balances, or gives null if this node does not have them and must fetch a
 ///     state from its peers
+/// @param signedRestart the epoch of the newest restart that its bank has signed: see [Abstention]
 public record ReplicaConfig(
         Genesis genesis,
         SignatureScheme scheme,
@@ -24,7 +26,8 @@ public record ReplicaConfig(
         OrderingSettings ordering,
         FollowerSettings follower,
         WitnessSettings witness,
-        FormerKeys formerKeys) {
+        FormerKeys formerKeys,
+        long signedRestart) {
     public ReplicaConfig(
             Genesis genesis,
             SignatureScheme scheme,
@@ -33,7 +36,8 @@ public record ReplicaConfig(
             Supplier<@Nullable OpeningBalances> openingBalances,
             OrderingSettings ordering,
             FollowerSettings follower,
-            FormerKeys formerKeys) {
-        this(genesis, scheme, name, identity, openingBalances, ordering, follower, WitnessSettings.node(), formerKeys);
+            FormerKeys formerKeys,
+            long signedRestart) {
+        this(genesis, scheme, name, identity, openingBalances, ordering, follower, WitnessSettings.node(), formerKeys, signedRestart);
     }
 }

@@ -92,6 +92,9 @@ public final class BankFolder {
     public static NodeDescription addNode(Cluster cluster, String bank, String spec) throws IOException {
         NodePlan plan = plan(spec);
         if (plan.role() == Role.CORE) throw new CommandFailure("a new node is a standby or a watcher");
+        // A new identity key would not be bound by what the bank signs there.
+        if (Files.exists(cluster.dir().resolve(RosterFile.RESTART_PENDING)))
+            throw new CommandFailure("finish or cancel the restart ceremony first");
         Path described = cluster.dir().resolve(plan.name()).resolve("description.json");
         if (cluster.nodes().stream().anyMatch(node -> node.name().equals(plan.name())))
             return describedBefore(plan, described);

@@ -10,6 +10,7 @@ import meridian.protocol.vote.ResultCertificate;
 import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
+import meridian.replica.restart.Report;
 import picocli.CommandLine.Option;
 
 /// Whether a bank agrees to a plan that voids certificates, as a picocli `@Mixin`.
@@ -28,18 +29,18 @@ final class Losses {
         List<String> reporters =
                 plan.reports().stream().map(signed -> signed.report().bank()).toList();
         review(plan.dropped(), reporters);
-        Doubt.about(plan).ifPresent(doubt -> {
-            if (!accepted)
-                throw new CommandFailure(doubt.describe() + ": get more reports, or go on with --void-lost-blocks");
-            Terminal.note("Going on although " + doubt.describe());
-        });
-        List<String> absent = plan.banks().roster().banks().stream()
-                .map(Bank::name)
-                .filter(bank -> !reporters.contains(bank))
-                .toList();
-        if (!absent.isEmpty())
-            Terminal.note("No report from " + String.join(", ", absent)
-                    + ": any certificate of theirs above the plan's blocks becomes void");
+        List<String> unheard = Doubt.unheard(plan);
+        if (unheard.isEmpty()) return;
+        String doubt = String.join(", ", unheard) + " may hold a certificate that no report shows";
+        List<String> atLarge = Doubt.atLarge(plan, reporters);
+        if (!atLarge.isEmpty()) {
+            doubt += ", and if " + String.join(", ", atLarge) + " ever come back the old committee may certify more";
+        }
+        if (!accepted) {
+            throw new CommandFailure(doubt + ": have each of those banks report with a --highest-seen that the"
+                    + " reports prove, or go on with --void-lost-blocks");
+        }
+        Terminal.note("Going on although " + doubt + ". Any above the plan's blocks is void");
     }
 
     void review(List<Dropped> blocks, List<String> reporters) {
@@ -69,13 +70,12 @@ final class Losses {
     /// A gateway stores only some of the certificates that it sees. A bank with no ledger to replay on must still
     /// keep those that it has presented itself.
     void requireReached(OwnBank bank, Plan plan) {
-        long seen = Withdrawal.reportOf(bank).report().backing().results().stream()
-                .map(ResultCertificate::commit)
-                .filter(result -> result.epoch() >= plan.order().epoch())
-                .mapToLong(Commit::height)
-                .reduce(Withdrawal.seenHeight(bank), Math::max);
+        Report own = Withdrawal.reportOf(bank).report();
+        long seen = Math.max(
+                Math.max(Withdrawal.seenHeight(bank), own.highestSeen().orElse(0)),
+                own.certifiedSince(plan.order().epoch()));
         if (seen >= plan.last().height() && !accepted) {
-            throw new CommandFailure("the gateway of " + bank.name() + " saw height " + seen
+            throw new CommandFailure(bank.name() + " saw height " + seen
                     + " certified, and no report holds that block" + ADVICE);
         }
     }

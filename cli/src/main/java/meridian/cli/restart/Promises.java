@@ -1,5 +1,7 @@
 package meridian.cli.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,130 +12,172 @@ import meridian.cli.PublicFiles;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
-import meridian.node.platform.FileDisk;
+import meridian.cli.restart.RestartFiles.PlanFile;
+import meridian.node.NodeSettings;
+import meridian.node.RestartMarks;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.json.Json;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
-import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Abstention;
+import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Plan;
+import meridian.replica.restart.Voter;
 import meridian.transport.process.DurableFiles;
+import org.jspecify.annotations.Nullable;
 
-/// What one bank has promised about restarts. It signs a plan or refuses it, never both. A signature binds it until
-/// a restart is finished or too many banks have refused, and meanwhile it signs no other and its nodes stay out.
+/// What one bank has promised about restarts, kept beside the keys that it promised with: its votes beside the
+/// governance key, and its abstention beside each node's identity key.
 ///
 /// Each promise is on disk before its signature leaves, and each step can be run again after a crash.
 record Promises(OwnBank bank) {
-    /// A restart that the bank has signed, and that may yet be finished.
-    record Open(Restart.Order order, Roster banks) implements Writable {
-        static Open read(Reader in) {
-            return new Open(Restart.Order.read(in), Roster.read(in));
-        }
+    private static final int VERSION = 1;
 
-        @Override
-        public void write(Writer out) {
-            out.put(order).put(banks);
+    /// @param banks those of its last vote, who can call that off
+    private record Kept(Voter voter, @Nullable Roster banks) {
+        static Kept read(Reader in) {
+            in.version(VERSION);
+            return new Kept(Voter.read(in), in.optional(Roster::read));
         }
     }
 
-    Optional<Open> open() {
-        return Files.exists(openFile())
-                ? Optional.of(PublicFiles.read(openFile(), bytes -> Reader.decode(bytes, Open::read)))
-                : Optional.empty();
+    Voter voter() {
+        return kept().voter();
     }
 
-    boolean hasSignedIn(long epoch) {
-        return Files.exists(signedFile(epoch));
+    /// Whether it has checked this plan, and its nodes abstain.
+    boolean hasVotedFor(Ballot ballot) {
+        Ballot last = voter().last();
+        return last != null && last.plan().equals(ballot.plan());
     }
 
-    /// Two restarts that can both be finished would be a fork.
-    void requireFreeToSign(Restart.Order order) {
-        if (hasRefused(order)) throw new CommandFailure("this restart is refused or called off at " + bank.name());
-        Restart.Order earlier = open().map(Open::order).orElse(order);
-        if (earlier.equals(order) && (!hasSignedIn(order.epoch()) || hasSigned(order))) return;
-        throw new CommandFailure(bank.name() + " has already signed another restart of epoch " + earlier.epoch());
+    /// The plan that it has confirmed, with the acceptances that it saw.
+    Optional<PlanFile> locked() {
+        return voter().lock() == null ? Optional.empty() : Optional.of(files().readPlan(lockedFile()));
     }
 
-    /// The caller must have the bank's nodes abstain before the signature leaves.
-    Approval sign(Plan plan) throws IOException {
-        Restart.Order order = plan.order();
-        requireFreeToSign(order);
-        DurableFiles.replace(openFile(), new Open(order, plan.banks().roster()).encoded());
-        DurableFiles.replace(signedFile(order.epoch()), order.hash().encoded());
+    /// Stores a vote in this ballot.
+    void keep(Voter voter, Ballot ballot, PlanFile file) throws IOException {
+        Kept before = kept();
+        if (voter.equals(before.voter())) return;
+        if (ballot.equals(voter.lock())) DurableFiles.replace(lockedFile(), Json.toBytes(files().toJson(file)));
+        keep(voter, ballot.equals(voter.last()) ? file.plan().banks().roster() : before.banks());
+    }
+
+    /// Releases 1.0.0 and 2.0.0 approved with no ballot, and kept only this file.
+    void requireNoOtherApproval(Restart.Order order) {
+        Path file = approvalFile(order.epoch());
+        if (Files.exists(file) && !PublicFiles.read(file, Hash::of).equals(order.hash()))
+            throw new CommandFailure(bank.name() + " has already signed another restart of epoch " + order.epoch());
+    }
+
+    Approval approve(Restart.Order order) throws IOException {
+        DurableFiles.replace(approvalFile(order.epoch()), order.hash().encoded());
         return bank.approve(order);
     }
 
-    Approval refuse(Restart.Order order) throws IOException {
-        if (hasSigned(order)
-                || open().filter(open -> open.order().equals(order)).isPresent())
-            throw new CommandFailure(bank.name() + " has signed this restart, and cannot take that back");
-        DurableFiles.replace(refusedFile(order), new byte[0]);
-        return bank.approve(new CallOff(order.hash()));
+    CallOff.Refusal refuse(Plan plan, Ballot ballot) throws IOException {
+        try {
+            MalformedException.require(
+                    !Files.exists(approvalFile(plan.order().epoch())), "it has approved a restart of that epoch");
+            Voter voter = voter().in(ballot.ceremony()).refuse(ballot.number());
+            var callOff = new CallOff(voter.ceremony(), voter.refused());
+            Approval word = bank.approve(callOff);
+            word.check(callOff, plan.banks().roster(), bank.domain());
+            keep(voter, kept().banks());
+            return new CallOff.Refusal(callOff, word);
+        } catch (MalformedException e) {
+            throw new CommandFailure(bank.name() + " cannot refuse: " + e.getMessage(), e);
+        }
     }
 
-    /// Frees the bank from its open signature, if these refusals show that it can no longer count.
-    void callOff(Open open, List<Approval> refusals) throws IOException, InterruptedException {
-        Restart.Order order = open.order();
-        if (!hasRefused(order)) {
-            if (refusals.isEmpty()) {
-                throw new CommandFailure(bank.name() + " has signed a restart of epoch " + order.epoch()
-                        + ", which may yet void what that committee certifies: finish it, or name the files of "
-                        + CallOff.needed(open.banks()) + " banks that have run 'meridian restart refuse'");
+    /// Frees the bank and its nodes, unless a plan that it has voted for may yet be chosen.
+    void callOff(List<CallOff.Refusal> refusals) throws IOException, InterruptedException {
+        Voter voter = voter();
+        Ballot last = voter.last();
+        if (last != null) {
+            Roster banks = requireNonNull(kept().banks());
+            var valid = refusals.stream()
+                    .filter(each -> !Approvals.valid(List.of(each.approval()), each.callOff(), banks, bank.domain())
+                            .isEmpty())
+                    .toList();
+            try {
+                CallOff.requireFinal(last, valid, banks, bank.domain());
+            } catch (MalformedException e) {
+                throw new CommandFailure(bank.name() + " has signed, and " + e.getMessage(), e);
             }
-            var callOff = new CallOff(order.hash());
-            callOff.requireFinal(
-                    Approvals.valid(refusals, callOff, open.banks(), bank.domain()), open.banks(), bank.domain());
-            DurableFiles.replace(refusedFile(order), new byte[0]);
+            keep(voter.calledOff(), null);
         }
-        DurableFiles.delete(signedFile(order.epoch()));
+        DurableFiles.delete(lockedFile());
+        remark(voter.ceremony(), Abstention.NONE);
+    }
+
+    /// This plan's restart is finished. A running node comes in by itself once it hears of that.
+    void finished(Plan plan, long ceremony) throws IOException, InterruptedException {
+        if (voter().ceremony() > ceremony) return;
+        remark(ceremony, plan.order().epoch());
+        keep(Voter.fresh(plan.last().epoch() + 1), null);
+        DurableFiles.delete(lockedFile());
+    }
+
+    /// Has every node abstain from its next start on. The caller holds them stopped.
+    void abstain(long ceremony, long epoch) throws IOException {
+        for (Entry node : bank.nodes()) mark(node, ceremony, epoch);
+    }
+
+    /// Restarts the nodes that lose a mark.
+    private void remark(long ceremony, long epoch) throws IOException, InterruptedException {
         for (Entry node : bank.nodes()) {
-            try (var stopped = new StoppedNode(bank.cluster(), node)) {
-                Abstention.end(stopped.disk());
+            boolean losesOne = marksOf(node).all().stream().anyMatch(mark -> mark >= ceremony && mark != epoch);
+            try (var _ = losesOne ? new StoppedNode(bank.cluster(), node) : null) {
+                mark(node, ceremony, epoch);
             }
         }
-        DurableFiles.delete(openFile());
     }
 
-    /// A restart is finished. A running node comes in by itself once it hears of that.
-    void finished() throws IOException {
-        for (Entry node : bank.nodes()) {
-            Path data = bank.cluster().dataOf(node);
-            if (Files.isDirectory(data)) Abstention.end(FileDisk.at(data));
-        }
-        DurableFiles.delete(openFile());
-    }
-
-    /// Has a node stay out, if the bank has an open signature.
-    void keepOut(Entry node) throws IOException, InterruptedException {
-        Optional<Open> open = open();
-        if (open.isEmpty()) return;
-        try (var stopped = new StoppedNode(bank.cluster(), node)) {
-            Abstention.begin(stopped.disk(), open.get().order().epoch());
+    /// Leaves this as the node's only mark of the ceremony.
+    private void mark(Entry node, long ceremony, long epoch) throws IOException {
+        RestartMarks marks = marksOf(node);
+        if (epoch != Abstention.NONE) marks.add(epoch);
+        for (long mark : marks.all()) {
+            if (mark >= ceremony && mark != epoch) marks.remove(mark);
         }
     }
 
-    private boolean hasSigned(Restart.Order order) {
-        return hasSignedIn(order.epoch())
-                && PublicFiles.read(signedFile(order.epoch()), Hash::of).equals(order.hash());
+    private RestartMarks marksOf(Entry node) {
+        return new RestartMarks(NodeSettings.read(bank.cluster().settingsOf(node)));
     }
 
-    private boolean hasRefused(Restart.Order order) {
-        return Files.exists(refusedFile(order));
+    private Kept kept() {
+        return Files.exists(votesFile())
+                ? PublicFiles.read(votesFile(), bytes -> Reader.decode(bytes, Kept::read))
+                : new Kept(Voter.fresh(0), null);
     }
 
-    private Path openFile() {
-        return bank.folder().resolve("restart.signed");
+    private void keep(Voter voter, @Nullable Roster banks) throws IOException {
+        DurableFiles.replace(
+                votesFile(),
+                new Writer().version(VERSION).put(voter).optional(banks).toBytes());
     }
 
-    private Path signedFile(long epoch) {
-        return bank.folder().resolve("restart-of-epoch-" + epoch);
+    private RestartFiles files() {
+        return new RestartFiles(bank.domain().ledger());
     }
 
-    private Path refusedFile(Restart.Order order) {
-        return bank.folder().resolve("restart-refused-" + order.hash());
+    private Path votesFile() {
+        return bank.folder().resolve("restart.votes");
+    }
+
+    private Path lockedFile() {
+        return bank.folder().resolve("restart.confirmed.json");
+    }
+
+    private Path approvalFile(long epoch) {
+        return bank.folder().resolve(RestartMarks.APPROVED + epoch);
     }
 }

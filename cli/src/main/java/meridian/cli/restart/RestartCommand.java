@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
@@ -33,9 +36,12 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.restart.Abstention;
+import meridian.replica.restart.Ballot;
+import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
+import meridian.replica.restart.Voter;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,7 +73,14 @@ public final class RestartCommand extends CommandGroup {
                             description =
                                     "Also present the certificates in this data folder, of a stopped gateway that runs elsewhere or in your own program.")
                     @Nullable
-                    List<Path> gatewayData)
+                    List<Path> gatewayData,
+            @Option(
+                            names = "--highest-seen",
+                            paramLabel = "HEIGHT",
+                            description =
+                                    "The highest height of any answer or receipt in your bank's own books, or 0. No plan voids it unasked.")
+                    @Nullable
+                    Long highestSeen)
             throws IOException, InterruptedException {
         Cluster cluster = party.dir.open();
         List<OwnBank> banks = party.banks();
@@ -75,15 +88,16 @@ public final class RestartCommand extends CommandGroup {
         for (Path data : otherGateways) {
             if (EarlyFile.read(data).isEmpty()) throw new CommandFailure(data + " holds no gateway's certificates");
         }
+        if (highestSeen != null && highestSeen < 0) throw new CommandFailure("--highest-seen cannot be negative");
+        OptionalLong seen = highestSeen == null ? OptionalLong.empty() : OptionalLong.of(highestSeen);
         requireStalled(cluster);
         DurableFiles.createFolder(out);
-        Withdrawal.holdGateways(cluster, banks);
+        Withdrawal.holdGateways(cluster, party.allBanks());
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);
-            for (Entry node : bank.nodes()) new Promises(bank).keepOut(node);
             PublicFiles.publish(
                     out.resolve(bank.name() + ".report.json"),
-                    Json.toBytes(party.files().toJson(Withdrawal.report(bank, otherGateways))));
+                    Json.toBytes(party.files().toJson(Withdrawal.report(bank, otherGateways, seen))));
         }
     }
 
@@ -103,48 +117,67 @@ public final class RestartCommand extends CommandGroup {
                             paramLabel = "FILE",
                             description = "Default: ${DEFAULT-VALUE}.")
                     Path out,
+            @Option(
+                            names = "--ballot",
+                            paramLabel = "NUMBER",
+                            description = "A higher one supersedes a lower (default: above all that your bank has signed).")
+                    @Nullable
+                    Long ballot,
             @Parameters(paramLabel = "REPORT", arity = "1..*") List<Path> reports)
             throws IOException, InterruptedException {
-        var signed = reports.stream().map(party.files()::readReport).toList();
-        try (var node = party.stopBestNode()
-                .orElseThrow(() -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
-            Plan plan = node.rehearse().plan(signed, Objects.requireNonNullElse(members, List.of()));
-            losses.review(plan);
-            Terminal.note(summary(plan));
-            PublicFiles.publish(out, Json.toBytes(party.files().toJson(new PlanFile(plan, List.of()))));
+        var promises = party.banks().stream().map(Promises::new).toList();
+        long highest =
+                promises.stream().mapToLong(own -> own.voter().highest()).max().orElse(0);
+        long number = Votes.requireNumber(Objects.requireNonNullElse(ballot, highest + 1));
+        if (number <= highest) throw new CommandFailure("--ballot must be above " + highest);
+        Optional<PlanFile> locked = promises.stream()
+                .flatMap(own -> own.locked().stream())
+                .max(Comparator.comparingLong(file -> file.votes().number()));
+        PlanFile file;
+        if (locked.isPresent()) {
+            Votes earlier = locked.get().votes();
+            Terminal.note("The plan of ballot " + earlier.number() + " may be chosen, so this one repeats it");
+            file = new PlanFile(locked.get().plan(), locked.get().approvals(), earlier.carriedTo(number));
+        } else {
+            var signed = reports.stream().map(party.files()::readReport).toList();
+            try (var node = party.stopBestNode()
+                    .orElseThrow(
+                            () -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
+                Plan plan = node.rehearse().plan(signed, Objects.requireNonNullElse(members, List.of()));
+                losses.review(plan);
+                file = new PlanFile(plan, List.of(), Votes.none(number));
+            }
         }
+        Terminal.note(summary(file.plan()));
+        PublicFiles.publish(out, Json.toBytes(party.files().toJson(file)));
     }
 
     @Command(
             description =
-                    "Step 3, every bank: replay the plan on your own node, and add your signature to its file. Your nodes then stay out until a restart is finished.")
-    void sign(@Mixin Party party, @Mixin Losses losses, @Parameters(paramLabel = "PLAN") Path file)
+                    "Step 3, every bank, in three rounds: replay the plan on your own node, and add your signatures to its file. Your nodes then stay out until a restart is finished.")
+    void sign(
+            @Mixin Party party,
+            @Mixin Losses losses,
+            @Parameters(
+                            paramLabel = "PLAN",
+                            arity = "1..*",
+                            description = "Copies of the plan, whose signatures are pooled in the first.")
+                    List<Path> files)
             throws IOException, InterruptedException {
-        PlanFile offered = party.files().readPlan(file);
-        Plan plan = offered.plan();
-        Reports reports = plan.check(party.founding());
+        var copies = files.stream().map(party.files()::readPlan).toList();
+        Reports reports = copies.getFirst().plan().check(party.founding());
+        var rounds = new Rounds(copies, party.founding(), losses.accepted);
         List<OwnBank> banks = party.banks();
-        for (OwnBank bank : banks) {
-            new Promises(bank).requireFreeToSign(plan.order());
-            requireCovered(bank, plan);
-        }
-        losses.review(plan);
-        for (OwnBank bank : banks) losses.requireReached(bank, plan);
-        var approvals = new ArrayList<>(offered.approvals());
-        var running = new ArrayList<>(
-                banks.stream().flatMap(bank -> bank.nodes().stream()).toList());
-        try (var node = party.stopBestNode().orElse(null)) {
-            if (node == null) requireVouchedFor(offered, party.founding().domain());
-            else node.rehearse().confirm(plan, reports);
-            for (OwnBank bank : banks) approvals.add(new Promises(bank).sign(plan));
-            // Before it starts again, or it could follow the old committee beyond the plan.
-            if (node != null && running.removeIf(entry -> entry.name().equals(node.name())))
-                Abstention.begin(node.disk(), plan.order().epoch());
-        }
-        for (Entry node : running) new Promises(OwnBank.of(party.dir.open(), node.bank())).keepOut(node);
-        Terminal.note(summary(plan));
-        PublicFiles.publish(
-                file, Json.toBytes(party.files().toJson(new PlanFile(plan, Approvals.merged(approvals.stream())))));
+        Withdrawal.requireHeld(party.dir.open());
+        banks.forEach(rounds::requireOpenTo);
+        var newcomers = banks.stream()
+                .filter(bank -> !new Promises(bank).hasVotedFor(rounds.ballot()))
+                .toList();
+        if (!newcomers.isEmpty()) new Scrutiny(party, losses, rounds).checkAndAbstain(newcomers, reports);
+        rounds.sign(banks);
+        PublicFiles.publish(files.getFirst(), Json.toBytes(party.files().toJson(rounds.file())));
+        Terminal.note(summary(rounds.plan()));
+        Terminal.out().println(rounds.describe());
     }
 
     @Command(
@@ -162,7 +195,8 @@ public final class RestartCommand extends CommandGroup {
         var copies = files.stream().map(party.files()::readPlan).toList();
         Plan plan = copies.getFirst().plan();
         Reports reports = plan.check(party.founding());
-        for (OwnBank bank : party.allBanks()) requireNotOutdated(bank, plan);
+        long ceremony = plan.ceremony(party.founding());
+        for (OwnBank bank : party.allBanks()) requireNotOutdated(bank, plan, ceremony);
         var offered = new ArrayList<Approval>();
         copies.forEach(copy -> offered.addAll(copy.approvals()));
         try (var node = party.stopBestNode().orElse(null)) {
@@ -179,24 +213,25 @@ public final class RestartCommand extends CommandGroup {
                     handovers);
             DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
         }
-        for (OwnBank bank : party.allBanks()) new Promises(bank).finished();
-        Withdrawal.end(cluster, party.banks());
+        for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
+        Withdrawal.end(cluster, party.allBanks());
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.out().println(summary(plan));
     }
 
-    @Command(description = "Promise never to sign this plan. Enough refusals free the banks that have signed it.")
+    @Command(description = "Give up this plan's ballot and all earlier ones. Enough refusals free the banks that have signed in them.")
     void refuse(
             @Mixin Party party,
             @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
             @Parameters(paramLabel = "PLAN") Path file)
             throws IOException {
-        Plan plan = party.files().readPlan(file).plan();
+        PlanFile refused = party.files().readPlan(file);
+        Ballot ballot = refused.plan().ballot(refused.votes().number(), party.founding());
         DurableFiles.createFolder(out);
         for (OwnBank bank : party.banks()) {
             PublicFiles.publish(
                     out.resolve(bank.name() + ".refusal.json"),
-                    Json.toBytes(party.files().toJson(new Promises(bank).refuse(plan.order()))));
+                    Json.toBytes(party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot))));
         }
     }
 
@@ -208,16 +243,14 @@ public final class RestartCommand extends CommandGroup {
                     List<Path> files)
             throws IOException, InterruptedException {
         Cluster cluster = party.dir.open();
-        List<OwnBank> banks = party.banks();
-        var refusals = new ArrayList<Approval>();
+        var refusals = new ArrayList<CallOff.Refusal>();
         for (Path file : Objects.requireNonNullElse(files, List.<Path>of()))
             refusals.addAll(party.files().readRefusal(file));
         boolean hadSigned = false;
         for (OwnBank bank : party.allBanks()) {
             var promises = new Promises(bank);
-            var open = promises.open();
-            if (open.isPresent()) promises.callOff(open.get(), refusals);
-            hadSigned |= open.isPresent();
+            hadSigned |= promises.voter().last() != null;
+            promises.callOff(refusals);
         }
         if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
             String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
@@ -225,14 +258,7 @@ public final class RestartCommand extends CommandGroup {
             Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
             return;
         }
-        long epoch = OwnNodes.bestKnownRoster(cluster).committee().epoch();
-        for (OwnBank bank : party.allBanks()) {
-            // Release 2.0.0 kept only this of a signature.
-            if (new Promises(bank).hasSignedIn(epoch))
-                throw new CommandFailure(bank.name() + " has signed a restart of epoch " + epoch
-                        + ", which may yet void what that committee certifies");
-        }
-        Withdrawal.end(cluster, banks);
+        Withdrawal.end(cluster, party.allBanks());
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.note("The ceremony is called off here");
     }
@@ -251,20 +277,24 @@ public final class RestartCommand extends CommandGroup {
     private static List<Handover> handoversOf(Plan plan, List<Approval> offered, EpochChain founding) {
         var approvals = Approvals.valid(
                 offered.stream().distinct().toList(), plan.order(), plan.banks().roster(), founding.domain());
+        int needed = Approval.needed(plan.banks().roster());
+        if (approvals.size() < needed) {
+            throw new CommandFailure("too few approvals: " + approvals.size() + " of the " + needed
+                    + " needed. Banks approve in the third round of 'meridian restart sign'");
+        }
         EpochChain chain = founding.extend(plan.handovers())
                 .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
         return chain.handoversTo(chain.epoch());
     }
 
     /// The file of an earlier ceremony must not end a later one.
-    private static void requireNotOutdated(OwnBank bank, Plan plan) {
-        long signed =
-                new Promises(bank).open().map(open -> open.order().epoch()).orElse(0L);
+    private static void requireNotOutdated(OwnBank bank, Plan plan, long ceremony) {
+        Voter voter = new Promises(bank).voter();
         Certificate<Commit> reported = Withdrawal.hasReported(bank)
                 ? Withdrawal.reportOf(bank).report().certificate()
                 : null;
-        if (Math.max(signed, reported == null ? 0 : reported.statement().epoch())
-                > plan.last().epoch())
+        if ((voter.ceremony() > ceremony && voter.last() != null)
+                || (reported != null && reported.statement().epoch() > plan.last().epoch()))
             throw new CommandFailure("this plan ends an earlier epoch than " + bank.name() + " has since reported on");
     }
 
@@ -300,24 +330,6 @@ public final class RestartCommand extends CommandGroup {
         if (seen == 0) return false;
         Thread.sleep(Duration.ofSeconds(2));
         return Withdrawal.heightAt(cluster, cluster.gatewayProcesses()) > seen;
-    }
-
-    private static void requireCovered(OwnBank bank, Plan plan) {
-        Report.Signed own = Withdrawal.reportOf(bank);
-        if (plan.reports().stream().noneMatch(report -> report.signature().equals(own.signature()))) {
-            throw new CommandFailure("the plan leaves out the report of " + bank.name());
-        }
-    }
-
-    private static void requireVouchedFor(PlanFile file, SigningDomain domain) {
-        Roster roster = file.plan().banks().roster();
-        int needed = roster.committee().faults() + 1;
-        if (Approvals.valid(file.approvals(), file.plan().order(), roster, domain)
-                        .size()
-                < needed) {
-            throw new CommandFailure("no node here holds the ledger to check the plan on, so " + needed
-                    + " other banks must sign it first");
-        }
     }
 
     private static String summary(Plan plan) {

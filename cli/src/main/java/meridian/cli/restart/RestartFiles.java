@@ -13,6 +13,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
+import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
@@ -22,12 +23,17 @@ import tools.jackson.databind.node.ObjectNode;
 /// The files of a restart ceremony. What they say in words is checked against what is signed.
 public final class RestartFiles {
     private static final String REPORT = "meridian-restart-report/";
-    private static final String PLAN = "meridian-restart/2";
-    private static final String FIRST_PLAN = "meridian-restart/1";
+    private static final String PLAN = "meridian-restart/";
+    private static final int PLAN_VERSION = 3;
     private static final String REFUSAL = "meridian-restart-refusal/1";
 
-    /// A plan with the approvals that it has gathered.
-    public record PlanFile(Plan plan, List<Approval> approvals) {}
+    /// A plan with the signatures that it has gathered.
+    public record PlanFile(Plan plan, List<Approval> approvals, Votes votes) {
+        /// In the first ballot, with no votes.
+        public PlanFile(Plan plan, List<Approval> approvals) {
+            this(plan, approvals, Votes.none(1));
+        }
+    }
 
     private final Hash ledger;
 
@@ -38,10 +44,7 @@ public final class RestartFiles {
     public Report.Signed readReport(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = Json.parse(bytes);
-            int version = IntStream.range(1, Report.VERSION)
-                    .filter(older -> hasFormat(json, REPORT + older))
-                    .findFirst()
-                    .orElse(Report.VERSION);
+            int version = versionOf(json, REPORT, Report.VERSION);
             ofThisLedger(json, REPORT + version);
             Report.Signed report = Reader.decode(Json.hex(json, "report"), Report.Signed::read);
             Claims.requireSame(json, claimsOf(report).set("report", json.get("report")));
@@ -52,23 +55,33 @@ public final class RestartFiles {
     public PlanFile readPlan(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = Json.parse(bytes);
-            boolean isFirst = hasFormat(json, FIRST_PLAN);
-            String format = isFirst ? FIRST_PLAN : PLAN;
-            byte[] encoded = Json.hex(ofThisLedger(json, format), "plan");
+            int version = versionOf(json, PLAN, PLAN_VERSION);
+            byte[] encoded = Json.hex(ofThisLedger(json, PLAN + version), "plan");
             var plan = new PlanFile(
-                    Reader.decode(encoded, isFirst ? Plan::readVersion1 : Plan::read), Approvals.fromJson(json));
-            Claims.requireSame(json, claimsOf(plan, format).set("plan", json.get("plan")));
+                    Reader.decode(encoded, version == 1 ? Plan::readVersion1 : Plan::read),
+                    Approvals.fromJson(json),
+                    version > 2 ? Votes.fromJson(json) : Votes.none(1));
+            Claims.requireSame(json, claimsOf(plan, version).set("plan", json.get("plan")));
             return plan;
         });
     }
 
-    /// The signatures in a refusal, not yet known to be valid.
-    List<Approval> readRefusal(Path file) {
-        return PublicFiles.read(file, bytes -> Approvals.fromJson(ofThisLedger(Json.parse(bytes), REFUSAL)));
+    List<CallOff.Refusal> readRefusal(Path file) {
+        return PublicFiles.read(file, bytes -> {
+            JsonNode json = ofThisLedger(Json.parse(bytes), REFUSAL);
+            var callOff = new CallOff(Json.integer(json, "ceremony"), Votes.requireNumber(Json.integer(json, "ballot")));
+            require(callOff.ceremony() > 0, "there is no such ceremony");
+            return Approvals.fromJson(json).stream()
+                    .map(approval -> new CallOff.Refusal(callOff, approval))
+                    .toList();
+        });
     }
 
-    ObjectNode toJson(Approval refusal) {
-        return Approvals.addTo(headed(REFUSAL), List.of(refusal));
+    ObjectNode toJson(CallOff.Refusal refusal) {
+        var json = headed(REFUSAL)
+                .put("ceremony", refusal.callOff().ceremony())
+                .put("ballot", refusal.callOff().number());
+        return Approvals.addTo(json, List.of(refusal.approval()));
     }
 
     public ObjectNode toJson(Report.Signed signed) {
@@ -76,7 +89,7 @@ public final class RestartFiles {
     }
 
     public ObjectNode toJson(PlanFile file) {
-        return claimsOf(file, PLAN).put("plan", new Bytes(file.plan().encoded()).toString());
+        return claimsOf(file, PLAN_VERSION).put("plan", new Bytes(file.plan().encoded()).toString());
     }
 
     private ObjectNode claimsOf(Report.Signed signed) {
@@ -87,14 +100,15 @@ public final class RestartFiles {
                 .put("height", report.height());
         if (report.version() > 1 && report.certificate() != null)
             json.put("certified_block", report.certificate().statement().block().toString());
+        report.highestSeen().ifPresent(seen -> json.put("highest_seen", seen));
         var offers = json.putArray("offers");
         report.offers().forEach(offer -> offers.add(offer.node()));
         return json;
     }
 
-    private ObjectNode claimsOf(PlanFile file, String format) {
+    private ObjectNode claimsOf(PlanFile file, int version) {
         Plan plan = file.plan();
-        var json = headed(format)
+        var json = headed(PLAN + version)
                 .put("epoch", plan.order().epoch())
                 .put("last_height", plan.last().height());
         var members = json.putArray("committee");
@@ -107,11 +121,16 @@ public final class RestartFiles {
                     .putArray("banks");
             dropped.banks().forEach(banks::add);
         }
+        if (version > 2) file.votes().addTo(json);
         return Approvals.addTo(json, file.approvals());
     }
 
-    private static boolean hasFormat(JsonNode json, String format) {
-        return json.path("format").stringValue("").equals(format);
+    /// The newest, unless the file names an older one.
+    private static int versionOf(JsonNode json, String format, int newest) {
+        return IntStream.range(1, newest)
+                .filter(older -> json.path("format").stringValue("").equals(format + older))
+                .findFirst()
+                .orElse(newest);
     }
 
     private ObjectNode headed(String format) {

@@ -55,10 +55,6 @@ final class StoppedNode implements AutoCloseable {
         return entry.name();
     }
 
-    Disk disk() {
-        return platform.disk();
-    }
-
     StoppedReplica replica() throws IOException {
         Path opening = NodeSettings.read(cluster.settingsOf(entry)).openingBalances();
         return new StoppedReplica(

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import meridian.cli.CommandFailure;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
@@ -44,6 +45,8 @@ final class Withdrawal {
     private Withdrawal() {}
 
     /// Notes the height that each gateway has seen certified, stops them, and keeps them from starting.
+    ///
+    /// @param banks all of the folder, since their gateways are held together
     static void holdGateways(Cluster cluster, List<OwnBank> banks) throws IOException, InterruptedException {
         Path pending = cluster.dir().resolve(RosterFile.RESTART_PENDING);
         // The gateways have been free to run since any report that is still here.
@@ -80,10 +83,12 @@ final class Withdrawal {
     /// Run again, it gives the same report unless there is more to hand in, and keeps the keys that it has offered.
     ///
     /// @param otherGateways the data folders of gateways that the cluster does not list
-    static Report.Signed report(OwnBank bank, List<Path> otherGateways) throws IOException, InterruptedException {
-        var nodes = new ArrayList<StoppedNode>();
-        try {
-            for (Entry node : bank.nodes()) nodes.add(new StoppedNode(bank.cluster(), node));
+    /// @param highestSeen none to keep the word of the earlier report
+    static Report.Signed report(OwnBank bank, List<Path> otherGateways, OptionalLong highestSeen)
+            throws IOException, InterruptedException {
+        try (var stopped = new StoppedNodes(bank.cluster())) {
+            var nodes = new ArrayList<StoppedNode>();
+            for (Entry node : bank.nodes()) nodes.add(stopped.stop(node));
             if (hasReported(bank) && isOutrun(reportOf(bank).report(), nodes)) reopen(bank);
             Report earlier = hasReported(bank) ? reportOf(bank).report() : null;
             Report held = salvaged(bank, nodes, otherGateways, earlier);
@@ -92,10 +97,12 @@ final class Withdrawal {
                 if (bank.cluster().node(node.name()).kind() != ProcessKind.WATCHER)
                     offers.add(offerOf(node, earlier == null ? List.of() : earlier.offers()));
             }
-            if (earlier != null && offers.equals(earlier.offers()) && presentsAll(earlier, held)) return reportOf(bank);
-            return keep(bank, bank.folder().resolve(REPORT), held.offering(offers, System.currentTimeMillis()));
-        } finally {
-            for (StoppedNode node : nodes) node.close();
+            OptionalLong seen = highestSeen.isEmpty() && earlier != null ? earlier.highestSeen() : highestSeen;
+            if (earlier != null
+                    && offers.equals(earlier.offers())
+                    && seen.equals(earlier.highestSeen())
+                    && earlier.backing().results().containsAll(held.backing().results())) return reportOf(bank);
+            return keep(bank, bank.folder().resolve(REPORT), held.offering(offers, seen, System.currentTimeMillis()));
         }
     }
 
@@ -105,11 +112,6 @@ final class Withdrawal {
         boolean isOffered = key != null && earlier.contains(new Act.Restart.Seat(node.name(), key));
         return new Act.Restart.Seat(
                 node.name(), key != null && isOffered ? key : node.replica().replaceVotingKey());
-    }
-
-    private static boolean presentsAll(Report earlier, Report held) {
-        return earlier.backing().results().containsAll(held.backing().results())
-                && (earlier.memory().hasGateways() || !held.memory().hasGateways());
     }
 
     /// Whether the ledger has gone on since the report. Fetching the last blocks from other nodes does not count.
@@ -128,7 +130,7 @@ final class Withdrawal {
     /// they could fetch that branch again.
     static void abandonBranch(OwnBank bank) throws IOException, InterruptedException {
         // The old voting keys must be destroyed, and not set aside with the rest.
-        report(bank, List.of());
+        report(bank, List.of(), OptionalLong.empty());
         Cluster cluster = bank.cluster();
         new Processes(cluster).stop(bank.nodes());
         String suffix = ".abandoned-" + Instant.now().getEpochSecond();
@@ -166,6 +168,11 @@ final class Withdrawal {
         return Files.exists(file) ? PublicFiles.read(file, bytes -> Reader.decode(bytes, Reader::u64)) : 0;
     }
 
+    static void requireHeld(Cluster cluster) {
+        if (!Files.exists(cluster.dir().resolve(RosterFile.RESTART_PENDING)))
+            throw new CommandFailure("no ceremony is under way here: the bank must first run 'meridian restart report'");
+    }
+
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {
         for (OwnBank bank : banks) forget(bank);
         DurableFiles.delete(cluster.dir().resolve(RosterFile.RESTART_PENDING));
@@ -186,16 +193,8 @@ final class Withdrawal {
         for (StoppedNode node : nodes) salvage.add(node.replica());
         if (Files.exists(file)) salvage.include(read(file).report());
         if (earlier != null) salvage.include(earlier);
-        int unread = 0;
-        for (Entry gateway : bank.gateways()) {
-            List<ResultCertificate> certificates = EarlyFile.read(dataOf(gateway, bank));
-            salvage.present(certificates);
-            if (certificates.isEmpty()) unread++;
-        }
+        for (Entry gateway : bank.gateways()) salvage.present(EarlyFile.read(dataOf(gateway, bank)));
         for (Path data : otherGateways) salvage.present(EarlyFile.read(data));
-        // A listed gateway may have run elsewhere, and a folder that is named then stands for it.
-        if (unread <= otherGateways.size()
-                || (earlier != null && earlier.memory().hasGateways())) salvage.presentedAll();
         return keep(bank, file, salvage.report(bank.name(), 0, List.of())).report();
     }
 

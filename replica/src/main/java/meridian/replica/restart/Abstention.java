@@ -3,7 +3,6 @@ package meridian.replica.restart;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
@@ -13,52 +12,51 @@ import meridian.protocol.port.Network;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.replica.follower.Follower;
 import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
 
-/// How the node of a bank that has signed a restart stays out of the old committee's ledger, until it hears of a
-/// restart. It helps that committee in nothing, and follows it no further, so the plan still fits its blocks. It
-/// only serves its blocks and snapshots. Any thread.
+/// How the node of a bank that has signed a restart stays out of the old committee's ledger, whatever its data folder
+/// holds. Until it hears of a restart it follows that committee no further, so the plan still fits its blocks, and
+/// only serves its blocks and snapshots. Until its own ledger has reached the restart it helps nobody. Any thread.
 public final class Abstention {
-    /// An empty file in the data folder. Its name ends in the epoch that the signed restart ends.
-    private static final String MARK = "signed-restart-of-epoch-";
+    public static final long NONE = 0;
 
-    private static final long NONE = 0;
-
-    private final Supplier<EpochChain> epochs;
+    private final Follower follower;
     private final long epoch;
     private volatile boolean isOver;
+    private volatile boolean hasArrived;
 
-    public Abstention(Disk data, Supplier<EpochChain> epochs) {
-        this.epochs = epochs;
-        epoch = marksIn(data).stream()
-                .mapToLong(name -> Long.parseLong(name.substring(MARK.length())))
-                .max()
-                .orElse(NONE);
+    /// @param epoch that of the newest restart that the bank has signed, or [#NONE]
+    public Abstention(long epoch, Follower follower) {
+        this.follower = follower;
+        this.epoch = epoch;
         isOver = epoch == NONE;
     }
 
-    /// Before the bank's signature leaves. A running node sees this at its next start.
-    public static void begin(Disk data, long epoch) {
-        data.open(MARK + epoch).close();
-        data.sync();
-    }
-
-    public static void end(Disk data) {
-        marksIn(data).forEach(data::delete);
-        data.sync();
-    }
-
-    private static List<String> marksIn(Disk data) {
-        return data.list().stream()
-                .filter(name -> name.matches(MARK + "[0-9]{1,18}"))
-                .toList();
-    }
-
     public boolean holds() {
-        if (!isOver && epochs.get().wasRestartedSince(epoch)) isOver = true;
+        if (!isOver && follower.epochs().wasRestartedSince(epoch)) isOver = true;
         return !isOver;
+    }
+
+    /// A peer may show the restart and withhold its blocks, while an old disk still has a key of the old committee.
+    private boolean isMute() {
+        if (hasArrived) return false;
+        if (holds()) return true;
+        Certificate<Commit> newest = follower.blocks().holdings().newest();
+        if (hasReachedRestart(follower.status().certified())
+                || (newest != null && hasReachedRestart(newest.statement()))) hasArrived = true;
+        return !hasArrived;
+    }
+
+    private boolean hasReachedRestart(@Nullable Commit own) {
+        EpochChain epochs = follower.epochs();
+        return own != null
+                && own.epoch() + (own.endsEpoch() ? 1 : 0) >= epochs.epochAfterRestarts()
+                && !epochs.voids(own);
     }
 
     /// What catching up may hear of this message while it holds: requests, and the way to a restart.
@@ -84,9 +82,9 @@ public final class Abstention {
                 .toList();
     }
 
-    /// The same platform, which sends no vote, act or attestation while it holds.
+    /// The same platform, which sends no vote, act or attestation until the node has reached the restart.
     public Platform muting(Platform platform) {
-        return isOver ? platform : new Muted(platform);
+        return epoch == NONE ? platform : new Muted(platform);
     }
 
     private final class Muted implements Platform, Network {
@@ -98,12 +96,12 @@ public final class Abstention {
 
         @Override
         public void send(Peer to, Message message) {
-            if (message instanceof FollowMessage || !holds()) platform.network().send(to, message);
+            if (message instanceof FollowMessage || !isMute()) platform.network().send(to, message);
         }
 
         @Override
         public void broadcast(Collection<? extends Peer> to, Message message) {
-            if (holds()) to.forEach(peer -> send(peer, message));
+            if (isMute()) to.forEach(peer -> send(peer, message));
             else platform.network().broadcast(to, message);
         }
 

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.ProvenRoster;
@@ -39,6 +40,15 @@ public record Plan(
 
     public List<Member> members() {
         return requireNonNull(last().nextCommittee()).members();
+    }
+
+    /// See [Ballot#ceremony]. Refuses unless its handovers are valid.
+    public long ceremony(EpochChain founding) {
+        return founding.extend(handovers).epochAfterRestarts();
+    }
+
+    public Ballot ballot(long number, EpochChain founding) {
+        return new Ballot(ceremony(founding), number, Sha256.of("restart-plan/1", this));
     }
 
     /// The checks that need no copy of the ledger: the banks are the certified ones, enough of them have reported,

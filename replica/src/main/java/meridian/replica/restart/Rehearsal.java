@@ -100,6 +100,14 @@ public final class Rehearsal {
                 node.name() + " finds that other blocks may be void than the plan names");
     }
 
+    /// Two rosters with other banks could each choose a plan, so no bank votes under one that it knows to be outdated.
+    public void requireLatestRoster(Plan plan) {
+        require(
+                height() <= plan.banks().certificate().statement().height()
+                        || base.roster().banks().equals(plan.banks().roster().banks()),
+                "the banks or their keys have changed since the plan's roster: plan again on " + node.name());
+    }
+
     /// A plan may name any roster of its epoch, and only the last says who speaks for a bank.
     private void requireKeysInForce(List<Report.Signed> signed, Roster named) {
         Roster last = follower.status().roster();

@@ -1,6 +1,7 @@
 package meridian.replica.restart;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -25,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /// What one bank hands in: the furthest that its nodes got, and the nodes that it offers for the new committee.
 ///
-/// @param version 1 and 2 are only read. They have no memory, and the first has no backing
+/// @param version 1 and 2 are only read. They have no word on the books, and the first has no backing
 /// @param timeMillis tells it from a report for an earlier ceremony
 /// @param certificate the highest that its nodes hold
 /// @param tail the blocks above that one that its member accepted as final. Any above the end of their epoch are void
 /// @param offers with fresh voting keys, those that still have the ledger first
+/// @param highestSeen the bank's word, from its own books, that it holds no answer or receipt above this height. No
+///     disk can say so, since it may be new or an old copy
 public record Report(
         int version,
         String bank,
@@ -38,11 +41,11 @@ public record Report(
         List<Block> tail,
         Backing backing,
         List<Act.Restart.Seat> offers,
-        Memory memory)
+        OptionalLong highestSeen)
         implements Signable {
     public static final int VERSION = 3;
 
-    /// One that speaks for no disk.
+    /// One with no word on the books.
     public Report(
             String bank,
             long timeMillis,
@@ -50,7 +53,7 @@ public record Report(
             List<Block> tail,
             Backing backing,
             List<Act.Restart.Seat> offers) {
-        this(VERSION, bank, timeMillis, certificate, tail, backing, offers, Memory.NONE);
+        this(VERSION, bank, timeMillis, certificate, tail, backing, offers, OptionalLong.empty());
     }
 
     /// Not yet known to be valid.
@@ -73,7 +76,7 @@ public record Report(
                     report.tail,
                     report.backing,
                     own,
-                    report.memory);
+                    report.highestSeen);
         }
 
         public static Signed read(Reader in) {
@@ -90,7 +93,7 @@ public record Report(
                     blocks.apply(in),
                     version == 1 ? Backing.NONE : Backing.read(in, blocks),
                     in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read),
-                    version < 3 ? Memory.NONE : Memory.read(in));
+                    version > 2 && in.bool() ? OptionalLong.of(in.u64()) : OptionalLong.empty());
             return new Signed(report, Signature.read(in));
         }
 
@@ -100,9 +103,9 @@ public record Report(
         }
     }
 
-    /// The same, made at this time and with these offers.
-    public Report offering(List<Act.Restart.Seat> seats, long nowMillis) {
-        return new Report(version, bank, nowMillis, certificate, tail, backing, seats, memory);
+    /// The same, made at this time and with these offers and this word.
+    public Report offering(List<Act.Restart.Seat> seats, OptionalLong seen, long nowMillis) {
+        return new Report(version, bank, nowMillis, certificate, tail, backing, seats, seen);
     }
 
     public long certifiedHeight() {
@@ -113,6 +116,16 @@ public record Report(
     Stream<Certificate<? extends Result>> certificates() {
         return Stream.concat(
                 Stream.ofNullable(certificate), backing.results().stream().map(ResultCertificate::certificate));
+    }
+
+    /// The highest of those that is of this epoch or a later one.
+    public long certifiedSince(long epoch) {
+        return certificates()
+                .map(held -> held.statement().commit())
+                .filter(result -> result.epoch() >= epoch)
+                .mapToLong(Commit::height)
+                .max()
+                .orElse(0);
     }
 
     public Stream<Block> blocks() {
@@ -147,6 +160,7 @@ public record Report(
         out.version(version).text(bank).u64(timeMillis).optional(certificate).list(tail, block);
         if (version > 1) backing.write(out, block);
         out.list(offers);
-        if (version > 2) out.put(memory);
+        if (version > 2) out.bool(highestSeen.isPresent());
+        highestSeen.ifPresent(out::u64);
     }
 }

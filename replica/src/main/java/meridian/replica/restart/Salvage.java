@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
-import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.ResultCertificate;
@@ -22,8 +21,6 @@ public final class Salvage {
     private final SortedMap<Long, Block> tail = new TreeMap<>();
     private final List<BackedBlocks> backed = new ArrayList<>();
     private final Set<ResultCertificate> results = new LinkedHashSet<>();
-    private final Set<PublicKey> votingKeys = new LinkedHashSet<>();
-    private boolean hasGateways;
     private @Nullable Certificate<Commit> highest;
 
     /// Call it before the node's voting key is replaced.
@@ -35,8 +32,6 @@ public final class Salvage {
         node.tailAbove(newest).forEach(this::addToTail);
         backed.add(node.backedAbove(newest));
         results.addAll(backed.getLast().results());
-        PublicKey key = node.votingKey();
-        if (key != null && newest != null) votingKeys.add(key);
     }
 
     /// Takes what an earlier attempt salvaged, whose signing records may be gone. Call it after adding the nodes.
@@ -49,7 +44,6 @@ public final class Salvage {
                                         > highest.statement().height()))) highest = then;
         long height = highest == null ? 0 : highest.statement().height();
         earlier.tail().stream().filter(block -> block.height() > height).forEach(this::addToTail);
-        votingKeys.addAll(earlier.memory().votingKeys());
         Backing backing = earlier.backing();
         results.addAll(backing.results());
         backed.add(new BackedBlocks(backing.votes(), List.of(), backing.headers(), null, backing.blocks()));
@@ -70,11 +64,6 @@ public final class Salvage {
         results.addAll(certificates);
     }
 
-    /// Notes that every gateway of the bank had certificates to present.
-    public void presentedAll() {
-        hasGateways = true;
-    }
-
     public Report report(String bank, long timeMillis, List<Act.Restart.Seat> offers) {
         var backing = new Backing(
                 all(BackedBlocks::votes).toList(),
@@ -87,9 +76,7 @@ public final class Salvage {
                 all(BackedBlocks::blocks)
                         .filter(block -> !block.equals(tail.get(block.height())))
                         .toList());
-        var memory = new Memory(List.copyOf(votingKeys), hasGateways);
-        return new Report(
-                Report.VERSION, bank, timeMillis, highest, List.copyOf(tail.values()), backing, offers, memory);
+        return new Report(bank, timeMillis, highest, List.copyOf(tail.values()), backing, offers);
     }
 
     private <T> Stream<T> all(Function<BackedBlocks, List<T>> part) {

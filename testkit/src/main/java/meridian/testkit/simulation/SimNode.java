@@ -32,6 +32,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Disk;
+import meridian.replica.restart.Abstention;
 import meridian.replica.restart.StoppedReplica;
 import meridian.replica.signing.SigningRecord;
 import meridian.testkit.adversary.Adversary;
@@ -62,6 +63,7 @@ public final class SimNode extends Host {
     private @Nullable Supplier<? extends Adversary> adversary;
     private boolean hasOpeningBalances = true;
     private boolean mayBeFenced;
+    private long signedRestart = Abstention.NONE;
     private int fences;
     private long speculatedBlocks;
     private long undoneBlocks;
@@ -199,6 +201,12 @@ public final class SimNode extends Host {
         });
     }
 
+    /// Kills it, and leaves beside its identity key that its bank has signed a restart of this epoch.
+    public void abstain(long epoch) {
+        kill();
+        signedRestart = epoch;
+    }
+
     /// Kills it, and runs a step of a restart ceremony on its disk. Time passes while that step waits.
     public <T> T whileStopped(Function<StoppedReplica, T> step) {
         kill();
@@ -277,7 +285,8 @@ public final class SimNode extends Host {
                 this::openingBalances,
                 world.tuning().ordering(),
                 followerSettings,
-                FormerKeys.NONE);
+                FormerKeys.NONE,
+                signedRestart);
         height = 0;
         hijack = seams;
         var started = new Replica(platform, config);

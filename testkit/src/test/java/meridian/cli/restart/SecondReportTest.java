@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile;
 import meridian.cli.consortium.OwnBank;
@@ -42,12 +43,16 @@ class SecondReportTest {
         assertEquals(
                 held, presented(forgetful, List.of(gateway)), "the second report leaves out the gateway's certificate");
         Report.Signed second = Withdrawal.reportOf(forgetful);
-        assertEquals(second, Withdrawal.report(forgetful, List.of()));
-        assertEquals(second, Withdrawal.report(forgetful, List.of(gateway)));
+        assertEquals(second, Withdrawal.report(forgetful, List.of(), OptionalLong.empty()));
+        assertEquals(second, Withdrawal.report(forgetful, List.of(gateway), OptionalLong.empty()));
+
+        Report.Signed third = Withdrawal.report(forgetful, List.of(), OptionalLong.of(7));
+        assertEquals(OptionalLong.of(7), third.report().highestSeen());
+        assertEquals(third, Withdrawal.report(forgetful, List.of(), OptionalLong.empty()));
     }
 
     private static List<Commit> presented(OwnBank bank, List<Path> gateways) throws IOException, InterruptedException {
-        return Withdrawal.report(bank, gateways).report().backing().results().stream()
+        return Withdrawal.report(bank, gateways, OptionalLong.empty()).report().backing().results().stream()
                 .map(ResultCertificate::commit)
                 .toList();
     }

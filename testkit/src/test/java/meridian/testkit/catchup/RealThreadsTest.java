@@ -51,6 +51,7 @@ import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.restart.Abstention;
 import meridian.replica.seat.OrderingSettings;
 import meridian.replica.signing.SigningRecord;
 import meridian.testkit.simulation.machine.FakeSignatures;
@@ -172,7 +173,8 @@ class RealThreadsTest {
                         () -> OPENING,
                         OrderingSettings.DEFAULT,
                         settings,
-                        FormerKeys.NONE));
+                        FormerKeys.NONE,
+ Abstention.NONE));
         replica.follower().listen(new Results(name));
         replica.start();
         running.put(name, new Running(platform, disk, replica));

@@ -1,92 +1,83 @@
 package meridian.testkit.live;
 
 import static meridian.testkit.live.LiveCluster.eventually;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
-import meridian.cli.Main;
-import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnNodes;
-import meridian.testkit.TestPorts;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Three of seven banks sign a restart, and then the old committee goes on. Five signatures would finish it.
-class CallOffTest {
+/// Some of seven banks sign a restart, and then the old committee goes on. Five banks would finish it. B02 lies.
+class CallOffTest extends CeremonySandbox {
     private static final List<String> PRESENT = List.of("B01", "B02", "B05", "B06", "B07");
 
-    private final Path root;
-    private final Path dir;
+    private final Path file = root.resolve("restart.json");
+    private final String sign = "restart sign --void-lost-blocks " + file;
+    private final String refuse = "restart refuse " + file + " --out " + root;
 
     CallOffTest(@TempDir Path root) {
-        this.root = root;
-        dir = root.resolve("cluster");
+        super(root);
     }
 
     @Test
     void aBankThatHasSignedGoesOnOnlyOnceTheRestartCanNeverBeFinished() throws Exception {
-        run("up --banks 7 --cores 4 --standbys 3 --watchers 0 --gateways 1 --accounts 100 --base-port "
-                + TestPorts.freeBase());
-        run("down core-3 core-4");
-        reportWhileCore2KeepsItsKey();
-        String plan = " --void-lost-blocks " + root.resolve("restart.json");
-        run("restart plan --void-lost-blocks --out " + root.resolve("restart.json") + files(PRESENT, "report"));
-        run("restart sign --bank B01 --bank B05 --bank B06" + plan);
+        planWhileCore2KeepsItsKey();
+        run(sign + as("B01", "B05", "B06"));
 
         run("start core-2 core-3 core-4");
         eventually("the old committee ends its epoch", () -> epoch() > 1);
-        assertEquals(1, exitCode("restart cancel"));
-        assertEquals(1, exitCode("restart cancel --bank B07"));
-        assertEquals(1, exitCode("start gateway-1"));
+        fails("can still be finished", "restart cancel");
+        fails("can still be finished", "restart cancel --bank B07");
+        fails("restart", "start gateway-1");
 
-        String refuse = "restart refuse " + root.resolve("restart.json") + " --out " + root;
-        assertEquals(1, exitCode(refuse + " --bank B01"));
-        run(refuse + " --bank B02 --bank B03 --bank B04 --bank B07");
-        assertEquals(1, exitCode("restart cancel" + files(List.of("B02", "B03", "B04"), "refusal")));
-        assertEquals(1, exitCode("restart sign --bank B07 --node core-1" + plan));
+        run(refuse + as("B02", "B03", "B04", "B07"));
+        fails("3 banks have refused", "restart cancel" + files(List.of("B02", "B03", "B04"), "refusal"));
+        fails("comes too late", sign + " --bank B07 --node core-1");
         run("restart cancel" + files(List.of("B02", "B03", "B04", "B07"), "refusal"));
         run("up");
     }
 
-    @AfterEach
-    void stop() throws Exception {
-        for (var process : cluster().processes()) new Processes(cluster()).kill(process);
+    /// All that the liar lacks is its own signature, which it adds once the others have gone on.
+    @Test
+    void aRestartCannotBeFinishedOnceItsSignersHaveGoneOnWithoutIt() throws Exception {
+        planWhileCore2KeepsItsKey();
+        run(sign + as("B01", "B05", "B06", "B07"));
+        fails("too few approvals: 0 of the 5", "restart finish " + file);
+
+        run("start core-2 core-3 core-4");
+        eventually("the old committee ends its epoch", () -> epoch() > 1);
+        run(refuse + as("B01", "B03", "B04", "B05"));
+        run("restart cancel" + files(List.of("B01", "B03", "B04", "B05"), "refusal"));
+        awaitPayment();
+
+        run("down");
+        run("restart report --abandon-branch --out " + root + as("B02"));
+        Files.write(dir.resolve("banks/B02/restart.report"), Files.readAllBytes(root.resolve("liars-report")));
+        Files.move(root.resolve("offered"), root.resolve("signing"));
+        Files.move(dataOf("core-2"), root.resolve("emptied"));
+        Files.move(root.resolve("signing"), Files.createDirectory(dataOf("core-2")).resolve("signing"));
+        run(sign + as("B02"));
+        for (String bank : List.of("B01", "B05", "B06", "B07")) fails("comes too late", sign + as(bank));
+        fails("too few approvals: 0 of the 5", "restart finish " + file);
     }
 
-    private void reportWhileCore2KeepsItsKey() throws IOException {
+    private void planWhileCore2KeepsItsKey() throws IOException {
+        found(7);
+        run("down core-3 core-4");
         run("down core-2");
-        Path signing = cluster().dataOf(cluster().node("core-2")).resolve("signing");
+        Path signing = dataOf("core-2").resolve("signing");
         Files.move(signing, root.resolve("kept"));
-        run("restart report --out " + root + " --bank " + String.join(" --bank ", PRESENT));
+        run("restart report --out " + root + as(PRESENT.toArray(String[]::new)));
+        Files.copy(dir.resolve("banks/B02/restart.report"), root.resolve("liars-report"));
         Files.move(signing, root.resolve("offered"));
         Files.move(root.resolve("kept"), signing);
-    }
-
-    private String files(List<String> banks, String kind) {
-        return banks.stream()
-                .map(bank -> " " + root.resolve(bank + "." + kind + ".json"))
-                .collect(Collectors.joining());
+        run("restart plan --void-lost-blocks --out " + file + files(PRESENT, "report"));
     }
 
     private long epoch() throws IOException {
         return OwnNodes.bestKnownRoster(cluster()).committee().epoch();
-    }
-
-    private Cluster cluster() throws IOException {
-        return Cluster.open(dir);
-    }
-
-    private void run(String words) {
-        assertEquals(0, exitCode(words), words);
-    }
-
-    private int exitCode(String words) {
-        return Main.run((words + " --dir " + dir).split(" ", -1));
     }
 }

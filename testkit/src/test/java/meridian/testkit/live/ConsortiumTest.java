@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import meridian.cli.Main;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.Processes;
+import meridian.protocol.json.Json;
 import meridian.testkit.TestPorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,17 +115,21 @@ class ConsortiumTest {
     }
 
     /// Cedar's node is down and empty, so Cedar signs on the word of f+1 banks that replayed the plan.
-    private void restart(List<String> parties) {
-        parties.parallelStream().forEach(bank -> run(bank, "restart report --out", root.resolve(bank)));
+    private void restart(List<String> parties) throws IOException {
+        long paid = Json.integer(Json.parse(Files.readAllBytes(root.resolve("before.json"))), "height");
+        String report = "restart report --highest-seen " + paid + " --out";
+        parties.parallelStream().forEach(bank -> run(bank, report, root.resolve(bank)));
         assertEquals(1, exitCode("Alder", "start gateway-Alder"));
         Path plan = root.resolve("restart.json");
-        // Elm is absent, and might hold a certificate that only a liar and the two lost members signed.
+        // Elm might hold a certificate that only a liar and the two lost members signed. It reports, and no more.
         assertEquals(1, exitCode("Alder", "restart plan --out=" + plan, published(parties, ".report.json")));
-        run("Alder", "restart plan --void-lost-blocks --out=" + plan, published(parties, ".report.json"));
-        assertEquals(1, exitCode("Cedar", "restart sign --void-lost-blocks", plan));
-        for (String bank : parties) {
+        run("Elm", report, root.resolve("Elm"));
+        String seats = " --member=core-Alder --member=core-Birch --member=core-Cedar --member=standby-Oak";
+        run("Alder", "restart plan --out=" + plan + seats, published(banks, ".report.json"));
+        assertEquals(1, exitCode("Cedar", "restart sign", plan));
+        for (int round = 1; round <= 3; round++) {
             assertEquals(1, exitCode("Alder", "restart finish", plan));
-            run(bank, "restart sign --void-lost-blocks", plan);
+            for (String bank : parties) run(bank, "restart sign", plan);
         }
         parties.forEach(bank -> run(bank, "restart finish", plan));
     }

@@ -103,26 +103,87 @@ class RestartSignaturesTest {
                         .allMatch(node -> node.height() > plan.last().height()));
     }
 
-    /// Two members and a liar are a quorum, and no report can take their keys away.
+    @Test
+    void signersStayOutWhenTheirVolumesComeBack() {
+        Plan plan = planWhileTwoVolumesAreMissing();
+        consortium.nodes().forEach(Host::start);
+
+        assertFalse(
+                consortium.runUntil(
+                        ofSeconds(20), () -> consortium.height() > plan.last().height()),
+                "signers certify with the old committee");
+    }
+
+    @Test
+    void theyStayOutWhileTheyKnowOfTheRestartAndLackItsBlock() {
+        Plan plan = planWhileTwoVolumesAreMissing();
+        var restart = new Restart(plan.order(), plan.banks(), approvalsOf(plan, present));
+        liar.start();
+        absent.forEach(Host::start);
+        consortium.runFor(ofSeconds(1));
+        var spoken = new ArrayList<Message>();
+        consortium.network().drop(sent -> {
+            if (absent.stream().anyMatch(sent::isFrom) && !(sent.message() instanceof FollowMessage))
+                spoken.add(sent.message());
+            return sent.message() instanceof FollowMessage;
+        });
+        absent.forEach(node -> node.replica().follower().adopt(restart.handovers()));
+        consortium.runFor(ofSeconds(10));
+
+        assertTrue(absent.stream().noneMatch(node -> node.replica().abstains()));
+        assertEquals(0, spoken.size());
+    }
+
+    @Test
+    void aSignerStaysOutWhenItLosesItsDisk() {
+        Plan plan = planWhileTwoMembersAreAway(true);
+        signers().forEach(node -> abstain(node, plan));
+        SimNode standby = standbys.getFirst();
+        standby.wipe();
+        consortium.nodes().forEach(Host::start);
+        consortium.await(
+                "the liar and the two to go on",
+                () -> consortium.height() > plan.last().height());
+
+        assertFalse(
+                consortium.runUntil(
+                        ofSeconds(20), () -> standby.height() > plan.last().height()),
+                "a signer follows the old committee");
+    }
+
+    /// Two members and a liar are a quorum. Only a signature takes a member out, since a volume may come back.
     @Test
     void aPlanSaysThatTheOldCommitteeMayGoOn() {
-        Doubt doubt = Doubt.about(planWhileTwoMembersAreAway(true)).orElseThrow();
-        assertEquals(absent.stream().map(SimNode::name).toList(), doubt.atLarge());
+        Plan plan = planWhileTwoVolumesAreMissing();
+        List<String> away = absent.stream().map(SimNode::name).toList();
+        var signers = new ArrayList<>(
+                present.stream().map(node -> bankOf(node).name()).toList());
+        assertEquals(away, Doubt.atLarge(plan, signers));
+        signers.add(bankOf(absent.getFirst()).name());
+        assertEquals(List.of(), Doubt.atLarge(plan, signers));
     }
 
     @Test
     void aRestartIsCalledOffOnlyOnceNoLiarCanFinishIt() {
         Plan plan = planWhileTwoMembersAreAway(true);
-        var callOff = new CallOff(plan.order().hash());
         Roster roster = plan.banks().roster();
-        List<Approval> refusals =
-                roster.banks().stream().map(bank -> approval(callOff, bank)).toList();
-        Consumer<List<Approval>> check = some -> callOff.requireFinal(some, roster, consortium.domain());
+        Function<CallOff, List<CallOff.Refusal>> byAll = callOff -> roster.banks().stream()
+                .map(bank -> new CallOff.Refusal(callOff, approval(callOff, bank)))
+                .toList();
+        var callOff = new CallOff(1, 2);
+        List<CallOff.Refusal> refusals = byAll.apply(callOff);
+        Consumer<List<CallOff.Refusal>> check =
+                some -> CallOff.requireFinal(plan.ballot(2, founding), some, roster, consortium.domain());
 
         // The four others and a liar among these three would be five.
-        assertThrows(MalformedException.class, () -> check.accept(refusals.subList(0, 3)));
-        assertThrows(MalformedException.class, () -> check.accept(Collections.nCopies(4, refusals.getFirst())));
-        assertThrows(MalformedException.class, () -> check.accept(approvalsOf(plan, present)));
+        for (List<CallOff.Refusal> tooFew : List.of(
+                refusals.subList(0, 3),
+                Collections.nCopies(4, refusals.getFirst()),
+                byAll.apply(new CallOff(1, 1)),
+                byAll.apply(new CallOff(2, 2)),
+                approvalsOf(plan, present).stream()
+                        .map(approval -> new CallOff.Refusal(callOff, approval))
+                        .toList())) assertThrows(MalformedException.class, () -> check.accept(tooFew));
         check.accept(refusals.subList(0, 4));
     }
 
@@ -204,15 +265,30 @@ class RestartSignaturesTest {
         return plan(honest, reports);
     }
 
+    /// All report, and all but the liar sign. Then the two volumes are back, and the liar has its key again.
+    private Plan planWhileTwoVolumesAreMissing() {
+        consortium.runFor(ofSeconds(3));
+        consortium.hosts().forEach(Host::kill);
+        List<SimNode> returning = List.of(liar, absent.get(0), absent.get(1));
+        var volumes = returning.stream().map(node -> node.disk().copy()).toList();
+        absent.forEach(SimNode::wipe);
+        consortium.nodes().forEach(SimNode::expectFence);
+        Plan plan = plan(
+                honest,
+                consortium.nodes().stream()
+                        .map(node -> signed(report(node, StoppedReplica::replaceVotingKey)))
+                        .toList());
+        consortium.nodes().stream().filter(node -> !node.equals(liar)).forEach(node -> abstain(node, plan));
+        for (int i = 0; i < returning.size(); i++) returning.get(i).restore(volumes.get(i));
+        return plan;
+    }
+
     private List<SimNode> signers() {
         return present.stream().filter(node -> !node.equals(liar)).toList();
     }
 
     private static void abstain(SimNode node, Plan plan) {
-        node.whileStopped(stopped -> {
-            Abstention.begin(stopped.platform().disk(), plan.order().epoch());
-            return plan;
-        });
+        node.abstain(plan.order().epoch());
     }
 
     private static long newestHeight(StoppedReplica node) {

@@ -102,6 +102,7 @@ public final class Ceremony {
                 () -> "the ceremony replaces a block that was certified");
         if (lostHistory || !keepsAll || played.stream().anyMatch(this::replacesOne)) return false;
 
+        nodes().forEach(node -> node.abstain(plan.order().epoch()));
         consortium.checker().restarted(finish(planner, plan));
         for (SimNode node : dice.some(dice.nextInt(nodes().size()), nodes())) {
             if (!node.equals(planner)
@@ -152,16 +153,13 @@ public final class Ceremony {
                 return !node.isWatcher() && offers.add(new Act.Restart.Seat(node.name(), stopped.replaceVotingKey()));
             });
         }
-        boolean hasAll = true;
         for (SimBank own : consortium.banks()) {
             if (own.index() != bank.index()) continue;
             for (SimGateway gateway : own.gateways()) {
                 held.present(gateway.storedCertificates());
-                hasAll &= !gateway.storedCertificates().isEmpty();
                 if (!bank.suspended()) gateway.storedCertificates().forEach(stored -> presented.add(stored.commit()));
             }
         }
-        if (hasAll) held.presentedAll();
         Report report = retold.apply(held.report(bank.name(), nowMillis, offers));
         return new Report.Signed(report, approval(report, bank).signature());
     }

@@ -1,0 +1,161 @@
+package meridian.cli.restart;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import meridian.cli.CommandFailure;
+import meridian.cli.consortium.Approvals;
+import meridian.cli.consortium.OwnBank;
+import meridian.cli.restart.RestartFiles.PlanFile;
+import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Ballot;
+import meridian.replica.restart.Doubt;
+import meridian.replica.restart.Plan;
+import meridian.replica.restart.Voter;
+
+/// The valid signatures of one ballot, to which banks add theirs. They accept the plan, then confirm it, then approve
+/// it, and each round begins once the consortium has signed in the one before.
+final class Rounds {
+    private enum Step {
+        ACCEPT,
+        CONFIRM,
+        APPROVE
+    }
+
+    private final Plan plan;
+    private final Roster roster;
+    private final Ballot ballot;
+    private final boolean mayVoid;
+    private final long carried;
+    private final List<Approval> carriedBy;
+    private List<Approval> accepted;
+    private List<Approval> confirmed;
+    private List<Approval> approvals;
+
+    /// @param copies the first says which ballot it is. Its plan must have passed [Plan#check]
+    /// @param mayVoid whether to confirm a plan although the old committee may go on
+    Rounds(List<PlanFile> copies, EpochChain founding, boolean mayVoid) {
+        Votes first = copies.getFirst().votes();
+        SigningDomain domain = founding.domain();
+        this.mayVoid = mayVoid;
+        plan = copies.getFirst().plan();
+        roster = plan.banks().roster();
+        ballot = plan.ballot(first.number(), founding);
+        accepted = pooled(copies, copy -> copy.votes().accepted(), ballot.acceptance(), domain);
+        confirmed = pooled(copies, copy -> copy.votes().confirmed(), ballot.confirmation(), domain);
+        approvals = pooled(copies, PlanFile::approvals, plan.order(), domain);
+        carried = first.carried();
+        carriedBy = first.carriedBy();
+        if (carried != 0) Approval.requireConsortium(ballot.numbered(carried).acceptance(), carriedBy, roster, domain);
+    }
+
+    private List<Approval> pooled(
+            List<PlanFile> copies, Function<PlanFile, List<Approval>> part, Signable subject, SigningDomain domain) {
+        var all = copies.stream().map(part).flatMap(List::stream).distinct().toList();
+        return Approvals.valid(all, subject, roster, domain);
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    Ballot ballot() {
+        return ballot;
+    }
+
+    PlanFile file() {
+        return new PlanFile(plan, approvals, new Votes(ballot.number(), accepted, confirmed, carried, carriedBy));
+    }
+
+    /// Whether the consortium has accepted the plan, here or earlier. Banks may then be locked on it.
+    boolean wasAccepted() {
+        return carried != 0 || isEnough(accepted);
+    }
+
+    /// How many banks are known to have checked the plan.
+    int vouchers() {
+        return Math.max(accepted.size(), carried == 0 ? 0 : carriedBy.size());
+    }
+
+    /// Refuses, with nothing changed, unless the bank may sign.
+    void requireOpenTo(OwnBank bank) {
+        var _ = after(nextStep(), bank);
+    }
+
+    /// Signs for each bank in every round that is open, or that their signatures open. Each must have checked the
+    /// plan, and its nodes must abstain.
+    void sign(List<OwnBank> banks) throws IOException {
+        for (int before = -1; before != signatures(); ) {
+            before = signatures();
+            for (OwnBank bank : banks) sign(bank, nextStep());
+        }
+    }
+
+    private void sign(OwnBank bank, Step step) throws IOException {
+        var promises = new Promises(bank);
+        Voter voter = after(step, bank);
+        promises.keep(voter, ballot, file());
+        if (step == Step.APPROVE) approvals = with(approvals, promises.approve(plan.order()));
+        // A bank that is past this ballot may approve what was chosen in it, but not vote.
+        if (!ballot.equals(voter.last()) || voter.refused() >= ballot.number()) return;
+        accepted = with(accepted, bank.approve(ballot.acceptance()));
+        if (step != Step.ACCEPT) confirmed = with(confirmed, bank.approve(ballot.confirmation()));
+    }
+
+    private Step nextStep() {
+        if (!isEnough(accepted)) return Step.ACCEPT;
+        if (isEnough(confirmed)) return Step.APPROVE;
+        return mayVoid || atLarge().isEmpty() ? Step.CONFIRM : Step.ACCEPT;
+    }
+
+    private Voter after(Step step, OwnBank bank) {
+        var promises = new Promises(bank);
+        promises.requireNoOtherApproval(plan.order());
+        try {
+            Voter voter = promises.voter().in(ballot.ceremony());
+            return switch (step) {
+                case ACCEPT -> voter.accept(ballot, carried);
+                case CONFIRM -> voter.confirm(ballot);
+                case APPROVE -> voter.approve(ballot);
+            };
+        } catch (MalformedException e) {
+            throw new CommandFailure(bank.name() + " cannot sign: " + e.getMessage(), e);
+        }
+    }
+
+    /// How far the ballot has come, and what is to be done next.
+    String describe() {
+        String counts = "Ballot " + ballot.number() + " is accepted by " + accepted.size() + " banks, confirmed by "
+                + confirmed.size() + " and approved by " + approvals.size() + ", of the " + Approval.needed(roster)
+                + " needed. ";
+        if (isEnough(approvals)) return counts + "Next: every bank runs 'meridian restart finish'";
+        if (isEnough(accepted) && nextStep() == Step.ACCEPT) {
+            return counts + "The old committee could go on with " + String.join(", ", atLarge())
+                    + ", and all that it certified would be void. Next: their banks sign, or all add"
+                    + " --void-lost-blocks";
+        }
+        return counts + "Next: the other banks sign this file, and then you sign it again";
+    }
+
+    private List<String> atLarge() {
+        return Doubt.atLarge(plan, accepted.stream().map(Approval::bank).toList());
+    }
+
+    private boolean isEnough(List<Approval> round) {
+        return round.size() >= Approval.needed(roster);
+    }
+
+    private int signatures() {
+        return accepted.size() + confirmed.size() + approvals.size();
+    }
+
+    private static List<Approval> with(List<Approval> round, Approval own) {
+        return Approvals.merged(Stream.concat(round.stream(), Stream.of(own)));
+    }
+}

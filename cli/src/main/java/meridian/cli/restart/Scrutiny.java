@@ -1,0 +1,67 @@
+package meridian.cli.restart;
+
+import java.io.IOException;
+import java.util.List;
+import meridian.cli.CommandFailure;
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.consortium.OwnBank;
+import meridian.protocol.act.Act;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.replica.restart.Plan;
+import meridian.replica.restart.Report;
+import meridian.replica.restart.Reports;
+
+/// What banks check before their first vote for a plan, in whichever round that comes.
+record Scrutiny(Party party, Losses losses, Rounds rounds) {
+    /// Their nodes stay stopped from the check until they abstain, so nothing can happen in between.
+    void checkAndAbstain(List<OwnBank> banks, Reports reports) throws IOException, InterruptedException {
+        Plan plan = rounds.plan();
+        for (OwnBank bank : banks) {
+            Report.Signed own = Withdrawal.reportOf(bank);
+            // Others may be locked on a plan that was accepted, and need this bank to finish it.
+            if (!rounds.wasAccepted()
+                    && plan.reports().stream().noneMatch(report -> report.signature().equals(own.signature())))
+                throw new CommandFailure("the plan leaves out the report of " + bank.name());
+        }
+        losses.review(plan);
+        for (OwnBank bank : banks) losses.requireReached(bank, plan);
+        try (var stopped = new StoppedNodes(party.dir.open())) {
+            StoppedNode best = party.stopBestNode().map(stopped::hold).orElse(null);
+            if (best == null) {
+                requireVouchedFor();
+            } else {
+                var rehearsal = best.rehearse();
+                rehearsal.requireLatestRoster(plan);
+                rehearsal.confirm(plan, reports);
+            }
+            for (OwnBank bank : banks) {
+                Report own = Withdrawal.reportOf(bank).report();
+                for (Entry node : bank.nodes()) requireAsReported(stopped.stop(node), own);
+            }
+            for (OwnBank bank : banks)
+                new Promises(bank).abstain(rounds.ballot().ceremony(), plan.order().epoch());
+        }
+    }
+
+    /// A volume may have come back since the report, and voted.
+    private void requireAsReported(StoppedNode node, Report own) throws IOException {
+        for (Act.Restart.Seat offer : own.offers()) {
+            if (offer.node().equals(node.name()) && !offer.votingKey().equals(node.replica().votingKey()))
+                throw new CommandFailure(node.name() + " is on another disk than it was at the report: report again");
+        }
+        Certificate<Commit> newest = node.replica().newestCertificate();
+        if (newest != null && newest.statement().height() >= rounds.plan().last().height()) {
+            throw new CommandFailure(node.name() + " holds a certificate of height "
+                    + newest.statement().height() + ", which the plan leaves out");
+        }
+    }
+
+    private void requireVouchedFor() {
+        int needed = rounds.plan().banks().roster().committee().faults() + 1;
+        if (rounds.vouchers() < needed) {
+            throw new CommandFailure("no node here holds the ledger to check the plan on, so " + needed
+                    + " other banks must sign it first");
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package meridian.cli.restart;
+
+import static meridian.protocol.wire.MalformedException.require;
+
+import java.util.List;
+import meridian.cli.consortium.Approvals;
+import meridian.protocol.json.Json;
+import meridian.protocol.roster.Approval;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The first two rounds of one ballot, as a plan's file has them. None is known to be valid.
+///
+/// @param carried an earlier ballot in which `carriedBy` accepted the same plan, or 0
+public record Votes(
+        long number, List<Approval> accepted, List<Approval> confirmed, long carried, List<Approval> carriedBy) {
+    static Votes none(long number) {
+        return new Votes(number, List.of(), List.of(), 0, List.of());
+    }
+
+    /// A new ballot for a plan that the consortium has accepted in this one.
+    Votes carriedTo(long later) {
+        return new Votes(later, List.of(), List.of(), number, accepted);
+    }
+
+    /// Ballots count up from 1. The bound leaves room above any that a liar may propose.
+    static long requireNumber(long number) {
+        require(number >= 1 && number <= System.currentTimeMillis(), "there is no ballot " + number);
+        return number;
+    }
+
+    static Votes fromJson(JsonNode file) {
+        JsonNode earlier = Json.child(file, "carried_from");
+        return new Votes(
+                requireNumber(Json.integer(file, "ballot")),
+                Approvals.fromJson(Json.child(file, "accepted")),
+                Approvals.fromJson(Json.child(file, "confirmed")),
+                Json.integer(earlier, "ballot"),
+                Approvals.fromJson(earlier));
+    }
+
+    void addTo(ObjectNode file) {
+        file.put("ballot", number);
+        Approvals.addTo(file.putObject("carried_from").put("ballot", carried), carriedBy);
+        Approvals.addTo(file.putObject("accepted"), accepted);
+        Approvals.addTo(file.putObject("confirmed"), confirmed);
+    }
+}

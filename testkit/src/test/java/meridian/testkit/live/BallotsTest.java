@@ -1,0 +1,124 @@
+package meridian.testkit.live;
+
+import static meridian.testkit.live.LiveCluster.eventually;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import meridian.cli.consortium.OwnNodes;
+import meridian.protocol.committee.Member;
+import meridian.transport.process.DurableFiles;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Four banks, of which two have lost their volumes, always find a way to one restart. None voids a certificate.
+class BallotsTest extends CeremonySandbox {
+    private static final List<String> BANKS = List.of("B01", "B02", "B03", "B04");
+    private static final List<String> LOST = List.of("core-3", "core-4");
+    private static final List<String> REVERSED = List.of("core-4", "core-3", "core-2", "core-1");
+
+    private final Path first = root.resolve("first.json");
+    private final Path second = root.resolve("second.json");
+    private final Path third = root.resolve("third.json");
+
+    BallotsTest(@TempDir Path root) {
+        super(root);
+    }
+
+    @BeforeEach
+    void loseTwoVolumes() throws IOException {
+        found(4);
+        run("down");
+        for (String node : LOST) Files.move(dataOf(node), root.resolve(node));
+    }
+
+    @Test
+    void signaturesAndRefusalsOfOnePlanLeaveAWayOnAndTheSamePlanCanBeSignedAgain() throws Exception {
+        report();
+        run(plan(first) + as("B01"));
+        run("restart sign " + first + as("B01", "B02"));
+        run("restart refuse " + first + " --out " + root + as("B03", "B04"));
+        fails("--ballot 2", "restart sign " + first + as("B03"));
+
+        run(plan(second) + as("B02"));
+        run("restart sign " + second);
+        run("restart finish " + second);
+        awaitPayment();
+    }
+
+    /// B04 falls silent after the split.
+    @Test
+    void aLaterBallotEndsAnEvenSplitAndCarriesForwardAPlanThatMayBeChosen() throws Exception {
+        report();
+        String reversed = " --member " + String.join(" --member ", REVERSED);
+        run(plan(first));
+        run(plan(second) + reversed);
+        run("restart sign " + first + as("B01", "B02"));
+        run("restart sign " + second + as("B03", "B04") + " --node core-1");
+
+        run(plan(third) + reversed);
+        for (String bank : List.of("B02", "B03", "B01")) run("restart sign " + third + as(bank) + " --node core-1");
+        fails("has confirmed a plan", "restart refuse " + third + " --out " + root + as("B01"));
+        run(plan(first) + as("B02"));
+        run("restart sign " + first + as("B02"));
+        fails("has confirmed another plan", "restart sign " + first + as("B01"));
+        fails("comes too late", "restart sign " + third + as("B02"));
+
+        run(plan(second) + as("B01") + " --ballot 4");
+        run("restart sign " + second + as("B01", "B02", "B03"));
+        run("restart finish " + second);
+        awaitPayment();
+        var members = OwnNodes.bestKnownRoster(cluster()).committee().members();
+        assertEquals(REVERSED, members.stream().map(Member::name).toList());
+    }
+
+    @Test
+    void aVolumeThatComesBackNeitherSignsUnreportedNorHelpsTheOldCommittee() throws Exception {
+        report();
+        run(plan(first));
+        swapVolume("core-3");
+        fails("core-3 is on another disk", "restart sign " + first + as("B01", "B02", "B03"));
+        swapVolume("core-3");
+        run("restart sign " + first);
+
+        for (String node : LOST) swapVolume(node);
+        run("start core-3 core-4");
+        eventually("both stay out", () -> nodesThatStayOut() == 2);
+    }
+
+    /// Release 2.0.0 left only a file in the bank's folder.
+    @Test
+    void aSignatureOfAnEarlierReleaseKeepsTheNodesOutAndAllowsNoOtherPlan() throws Exception {
+        report();
+        run(plan(first));
+        DurableFiles.replace(dir.resolve("banks/B01/restart-of-epoch-1"), new byte[32]);
+        fails("already signed another", "restart sign " + first + as("B01"));
+        fails("has approved a restart", "restart refuse " + first + " --out " + root + as("B01"));
+        run("start core-1");
+        eventually("it stays out", () -> nodesThatStayOut() == 1);
+    }
+
+    private void report() {
+        run("restart report --highest-seen 0 --out " + root);
+    }
+
+    private String plan(Path file) {
+        return "restart plan --out " + file + files(BANKS, "report");
+    }
+
+    private void swapVolume(String node) throws IOException {
+        Files.move(dataOf(node), root.resolve("moving"));
+        Files.move(root.resolve(node), dataOf(node));
+        Files.move(root.resolve("moving"), root.resolve(node));
+    }
+
+    private long nodesThatStayOut() throws IOException, InterruptedException {
+        String status = Launcher.run("status", "--json", "--dir", dir).out();
+        return REVERSED.stream()
+                .filter(node -> status.contains(node + " stays out"))
+                .count();
+    }
+}
