@@ -20,7 +20,7 @@
 
 **Fix.** A report, now of version 3, names the voting keys whose records it read whole, and says whether every gateway of the bank had certificates. `plan` and `sign` ask for `--void-lost-blocks` unless 2f+1 members are whole, or f+1 are and every bank speaks for its gateways (`Doubt`). Asking whenever fewer than 2f+1 are whole would ask in every ceremony after lost disks, and teach banks to add the option blindly.
 
-**Left.** A report cannot tell an old copy of a disk from the newest, nor a gateway that was wiped and started again from one that lost nothing.
+**Replaced.** A report could not tell an old copy of a disk from the newest, nor [a gateway that was wiped and started again](bug-wiped-gateway-counts-as-heard.md) from one that lost nothing. The banks' own word has taken the place of this rule.
 
 **Test.** `UnseenCertificatesTest` and `ConsortiumTest`.
 

@@ -6,6 +6,8 @@
 
 **Cause.** A refusal names the hash of the order, which holds only the last block, the seats and their keys. A second report keeps the keys that the first offered. So the plan comes out the same unless it adds a block or changes the seats.
 
-**Fix.** None: it is open. Banks could offer fresh keys after a call-off, or `plan` could notice a refused order and vary it.
+**Fix.** A refusal names a ballot's number, and no plan. `plan` takes the next number. See [Choosing a restart](choosing-a-restart.md).
 
-**Test.** `KnownCeremonyGapsTest.aPlanThatWasRefusedForLackOfAReportCanBeSignedWithIt`, marked `@KnownBug`. It uses the first reports again, so a fix that offers fresh keys must have it report anew.
+**Test.** `BallotsTest.signaturesAndRefusalsOfOnePlanLeaveAWayOnAndTheSamePlanCanBeSignedAgain`.
+
+**Cost.** None.

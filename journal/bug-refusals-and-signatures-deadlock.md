@@ -6,6 +6,8 @@
 
 **Cause.** A refusal is final at once. With n banks, of which q must sign, n - q + 1 refusals block the plan, but only n - q + 1 + f free its signers. `refuse` does not look at the signatures in the file.
 
-**Fix.** None: it is open. `refuse` could decline when the file's signatures leave too few banks for a call-off, which leaves a race. Numbered rounds, as in a view change, might close that too.
+**Fix.** Banks now choose a plan in numbered ballots, and a refusal gives up only one ballot and those before it. The same ends the even split between two plans. [Choosing a restart](choosing-a-restart.md) has the rules and the proof.
 
-**Test.** `KnownCeremonyGapsTest.honestSignaturesAndRefusalsLeaveAWayOn`, marked `@KnownBug`. Four of seven banks sign and three refuse. It calls `Promises`, and not the commands.
+**Test.** `VoterTest`, and in `BallotsTest` `signaturesAndRefusalsOfOnePlanLeaveAWayOnAndTheSamePlanCanBeSignedAgain` and `aLaterBallotEndsAnEvenSplitAndCarriesForwardAPlanThatMayBeChosen`.
+
+**Cost.** The plan's file goes round three times.

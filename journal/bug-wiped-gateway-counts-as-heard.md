@@ -6,6 +6,8 @@
 
 **Cause.** `Withdrawal.salvaged` counts a gateway as heard if it has stored any certificate. An empty gateway stores the survivors' newest within seconds, even with no quorum. `Doubt` then sees f + 1 whole members and no bank unheard, and does not ask for `--void-lost-blocks`.
 
-**Fix.** None: it is open. A gateway could count only once a quorum has confirmed something to it since its folder was made, or the ceremony could always ask below 2f + 1 whole members.
+**Fix.** No disk counts as heard any more, since an old copy would pass any test. Each bank states the highest height in its own books with `report --highest-seen`, and the ceremony asks for `--void-lost-blocks` unless a certificate that it keeps covers every bank's. See [Choosing a restart](choosing-a-restart.md).
 
-**Test.** `KnownCeremonyGapsTest.aPlanAsksThoughAWipedGatewayWasStartedAgain`, marked `@KnownBug`. It shows that the plan does not ask, and loses no payment. The simulator's `Ceremony` has its own copy of the rule in `Withdrawal`, which a fix there must change too.
+**Test.** `UnseenCertificatesTest`. `ConsortiumTest` and the drills restart after lost disks without `--void-lost-blocks`. The drills pass it only after a fork, and where the one gateway that held an answer is wiped.
+
+**Cost.** Each bank looks up one height, and all must report for a ceremony with no waiver.

@@ -6,6 +6,8 @@
 
 **Cause.** As in [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): the mark that keeps a node out is in its data folder, and no start writes it again.
 
-**Fix.** None: it is open. The same cure should serve for both.
+**Fix.** The same: the mark lies beside the identity key.
 
-**Test.** `KnownCeremonyGapsTest.aSignerStaysOutWhenItLosesItsDisk`, marked `@KnownBug`. It shows the node following, and does not wait for the seat. It runs in the simulator and writes the mark as `sign` does, so a fix that moves the mark must move it there too.
+**Test.** `RestartSignaturesTest.aSignerStaysOutWhenItLosesItsDisk`.
+
+**Cost.** None.

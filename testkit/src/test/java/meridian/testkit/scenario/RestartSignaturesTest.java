@@ -45,23 +45,8 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import org.junit.jupiter.api.Test;
 
-/// A signature on a restart binds its bank, and counts only under a key in force. Seven banks have a node each, and
-/// four of those have seats. Five banks must sign.
-class RestartSignaturesTest {
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(4).standbys(3).banks(7).start();
-    private final Dice dice = consortium.newDice();
-    private final EpochChain founding =
-            EpochChain.of(consortium.genesis(), consortium.domain().scheme());
-    private final SimNode honest = consortium.members().get(0);
-    private final SimNode liar = consortium.members().get(1);
-    private final List<SimNode> absent = consortium.members().subList(2, 4);
-    private final List<SimNode> present =
-            consortium.nodes().stream().filter(node -> !absent.contains(node)).toList();
-    private final List<SimNode> standbys = present.stream()
-            .filter(node -> !consortium.members().contains(node))
-            .toList();
-
+/// A signature on a restart binds its bank, and counts only under a key in force.
+class RestartSignaturesTest extends SevenBanks {
     @Test
     void signersStayOutOfTheOldCommitteesLedgerAndCanStillFinish() {
         Plan plan = planWhileTwoMembersAreAway(true);
@@ -197,12 +182,7 @@ class RestartSignaturesTest {
         consortium.runFor(ofSeconds(3));
         consortium.awaitService();
         Bank robbed = bankOf(standbys.getFirst());
-        Signer next = consortium.keyring().newKey(dice);
-        var change = new Change.AddKey(
-                robbed.name(), Change.KeyKind.GOVERNANCE, ProvenKey.of(next, robbed.name(), consortium.domain()));
-        Plots.enact(consortium, consortium.leader(), change, List.of(robbed));
-        consortium.runFor(ofSeconds(1));
-        assertEquals(next.key(), bankOf(standbys.getFirst()).governanceKey());
+        replaceGovernanceKey(robbed);
         absent.forEach(Host::kill);
         consortium.runFor(ofSeconds(1));
         consortium.hosts().forEach(Host::kill);
@@ -248,117 +228,5 @@ class RestartSignaturesTest {
         consortium.runFor(ofSeconds(1));
         var known = consortium.bank(0).awaitRead(each -> each.core().epochs(ofSeconds(1)));
         assertFalse(known.wasRestartedSince(1), "a gateway follows it");
-    }
-
-    /// @param keepsKey whether the liar reports from a copy of its folder, and so keeps its voting key
-    private Plan planWhileTwoMembersAreAway(boolean keepsKey) {
-        consortium.runFor(ofSeconds(1));
-        absent.forEach(Host::kill);
-        consortium.runFor(ofSeconds(1));
-        consortium.hosts().forEach(Host::kill);
-        var reports = new ArrayList<Report.Signed>();
-        for (SimNode node : present) {
-            node.expectFence();
-            reports.add(signed(
-                    report(node, node.equals(liar) && keepsKey ? _ -> newKey() : StoppedReplica::replaceVotingKey)));
-        }
-        return plan(honest, reports);
-    }
-
-    /// All report, and all but the liar sign. Then the two volumes are back, and the liar has its key again.
-    private Plan planWhileTwoVolumesAreMissing() {
-        consortium.runFor(ofSeconds(3));
-        consortium.hosts().forEach(Host::kill);
-        List<SimNode> returning = List.of(liar, absent.get(0), absent.get(1));
-        var volumes = returning.stream().map(node -> node.disk().copy()).toList();
-        absent.forEach(SimNode::wipe);
-        consortium.nodes().forEach(SimNode::expectFence);
-        Plan plan = plan(
-                honest,
-                consortium.nodes().stream()
-                        .map(node -> signed(report(node, StoppedReplica::replaceVotingKey)))
-                        .toList());
-        consortium.nodes().stream().filter(node -> !node.equals(liar)).forEach(node -> abstain(node, plan));
-        for (int i = 0; i < returning.size(); i++) returning.get(i).restore(volumes.get(i));
-        return plan;
-    }
-
-    private List<SimNode> signers() {
-        return present.stream().filter(node -> !node.equals(liar)).toList();
-    }
-
-    private static void abstain(SimNode node, Plan plan) {
-        node.abstain(plan.order().epoch());
-    }
-
-    private static long newestHeight(StoppedReplica node) {
-        return requireNonNull(node.newestCertificate()).statement().height();
-    }
-
-    private List<Approval> approvalsOf(Plan plan, List<SimNode> nodes) {
-        return nodes.stream().map(node -> approval(plan.order(), bankOf(node))).toList();
-    }
-
-    /// These leave the nodes' voting keys as they are.
-    private List<Report> reportsOfCopies() {
-        present.forEach(Host::kill);
-        return present.stream().map(node -> report(node, _ -> newKey())).toList();
-    }
-
-    private Report report(SimNode node, Function<StoppedReplica, PublicKey> offer) {
-        return node.whileStopped(stopped -> {
-            var held = new Salvage();
-            held.add(stopped);
-            var seat = new Act.Restart.Seat(node.name(), offer.apply(stopped));
-            return held.report(bankOf(node).name(), nowMillis(), List.of(seat));
-        });
-    }
-
-    private Plan plan(SimNode node, List<Report.Signed> reports) {
-        return node.whileStopped(stopped -> new Rehearsal(stopped, nowMillis()).plan(reports, List.of()));
-    }
-
-    /// What `restart finish` does on a node that is still in the plan's epoch.
-    private List<Block> finish(SimNode node, Plan plan, List<Approval> approvals) {
-        EpochChain chain = founding.extend(plan.handovers())
-                .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
-        return node.whileStopped(stopped -> {
-            Rehearsal rehearsal = confirmed(stopped, plan);
-            rehearsal.install(chain.handoversTo(chain.epoch()));
-            return rehearsal.played();
-        });
-    }
-
-    private Rehearsal confirmed(StoppedReplica node, Plan plan) {
-        var rehearsal = new Rehearsal(node, nowMillis());
-        rehearsal.confirm(plan, plan.check(founding));
-        return rehearsal;
-    }
-
-    private Report.Signed signed(Report report) {
-        return signed(report, consortium.roster().requireBank(report.bank()));
-    }
-
-    private Report.Signed signed(Report report, Bank bank) {
-        return new Report.Signed(report, approval(report, bank).signature());
-    }
-
-    private Approval approval(Signable subject, Bank bank) {
-        return Approval.of(
-                subject, bank.name(), consortium.keyring().signerOf(bank.governanceKey()), consortium.domain());
-    }
-
-    private Bank bankOf(SimNode node) {
-        return consortium
-                .roster()
-                .bank(consortium.roster().requireNode(node.name()).bank());
-    }
-
-    private PublicKey newKey() {
-        return consortium.keyring().newKey(dice).key();
-    }
-
-    private long nowMillis() {
-        return consortium.chain().commitAt(consortium.chain().height()).timeMillis();
     }
 }
