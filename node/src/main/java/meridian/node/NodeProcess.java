@@ -111,7 +111,8 @@ public final class NodeProcess implements AutoCloseable {
                 this::openingBalances,
                 OrderingSettings.DEFAULT.with(settings.timing()),
                 settings.follower(),
-                new FormerKeyFiles(settings.identityKey()));
+                new FormerKeyFiles(settings.identityKey()),
+                new RestartMarks(settings).newest());
     }
 
     private Address listenAddress() {
