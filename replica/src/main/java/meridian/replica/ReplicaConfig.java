@@ -8,7 +8,6 @@ import meridian.protocol.witness.WitnessSettings;
 import meridian.replica.archive.FormerKeys;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.ledger.OpeningBalances;
-import meridian.replica.restart.Abstention;
 import meridian.replica.seat.OrderingSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +37,16 @@ public record ReplicaConfig(
             FollowerSettings follower,
             FormerKeys formerKeys,
             long signedRestart) {
-        this(genesis, scheme, name, identity, openingBalances, ordering, follower, WitnessSettings.node(), formerKeys, signedRestart);
+        this(
+                genesis,
+                scheme,
+                name,
+                identity,
+                openingBalances,
+                ordering,
+                follower,
+                WitnessSettings.node(),
+                formerKeys,
+                signedRestart);
     }
 }

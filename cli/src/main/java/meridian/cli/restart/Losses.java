@@ -4,9 +4,6 @@ import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.consortium.OwnBank;
-import meridian.protocol.roster.Bank;
-import meridian.protocol.vote.Commit;
-import meridian.protocol.vote.ResultCertificate;
 import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
@@ -75,8 +72,8 @@ final class Losses {
                 Math.max(Withdrawal.seenHeight(bank), own.highestSeen().orElse(0)),
                 own.certifiedSince(plan.order().epoch()));
         if (seen >= plan.last().height() && !accepted) {
-            throw new CommandFailure(bank.name() + " saw height " + seen
-                    + " certified, and no report holds that block" + ADVICE);
+            throw new CommandFailure(
+                    bank.name() + " saw height " + seen + " certified, and no report holds that block" + ADVICE);
         }
     }
 }

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -17,7 +17,6 @@ import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Startup;
 import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
@@ -25,21 +24,17 @@ import meridian.cli.consortium.OwnNodes;
 import meridian.cli.restart.RestartFiles.PlanFile;
 import meridian.client.store.EarlyFile;
 import meridian.protocol.committee.Member;
-import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Approval;
-import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
-import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Plan;
-import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
 import meridian.replica.restart.Voter;
 import meridian.transport.process.DurableFiles;
@@ -120,7 +115,8 @@ public final class RestartCommand extends CommandGroup {
             @Option(
                             names = "--ballot",
                             paramLabel = "NUMBER",
-                            description = "A higher one supersedes a lower (default: above all that your bank has signed).")
+                            description =
+                                    "A higher one supersedes a lower (default: above all that your bank has signed).")
                     @Nullable
                     Long ballot,
             @Parameters(paramLabel = "REPORT", arity = "1..*") List<Path> reports)
@@ -219,7 +215,9 @@ public final class RestartCommand extends CommandGroup {
         Terminal.out().println(summary(plan));
     }
 
-    @Command(description = "Give up this plan's ballot and all earlier ones. Enough refusals free the banks that have signed in them.")
+    @Command(
+            description =
+                    "Give up this plan's ballot and all earlier ones. Enough refusals free the banks that have signed in them.")
     void refuse(
             @Mixin Party party,
             @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
@@ -294,7 +292,8 @@ public final class RestartCommand extends CommandGroup {
                 ? Withdrawal.reportOf(bank).report().certificate()
                 : null;
         if ((voter.ceremony() > ceremony && voter.last() != null)
-                || (reported != null && reported.statement().epoch() > plan.last().epoch()))
+                || (reported != null
+                        && reported.statement().epoch() > plan.last().epoch()))
             throw new CommandFailure("this plan ends an earlier epoch than " + bank.name() + " has since reported on");
     }
 

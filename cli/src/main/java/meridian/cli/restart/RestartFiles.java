@@ -69,7 +69,8 @@ public final class RestartFiles {
     List<CallOff.Refusal> readRefusal(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = ofThisLedger(Json.parse(bytes), REFUSAL);
-            var callOff = new CallOff(Json.integer(json, "ceremony"), Votes.requireNumber(Json.integer(json, "ballot")));
+            var callOff =
+                    new CallOff(Json.integer(json, "ceremony"), Votes.requireNumber(Json.integer(json, "ballot")));
             require(callOff.ceremony() > 0, "there is no such ceremony");
             return Approvals.fromJson(json).stream()
                     .map(approval -> new CallOff.Refusal(callOff, approval))

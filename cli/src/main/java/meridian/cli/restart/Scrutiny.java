@@ -21,7 +21,8 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             Report.Signed own = Withdrawal.reportOf(bank);
             // Others may be locked on a plan that was accepted, and need this bank to finish it.
             if (!rounds.wasAccepted()
-                    && plan.reports().stream().noneMatch(report -> report.signature().equals(own.signature())))
+                    && plan.reports().stream()
+                            .noneMatch(report -> report.signature().equals(own.signature())))
                 throw new CommandFailure("the plan leaves out the report of " + bank.name());
         }
         losses.review(plan);
@@ -40,18 +41,21 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
                 for (Entry node : bank.nodes()) requireAsReported(stopped.stop(node), own);
             }
             for (OwnBank bank : banks)
-                new Promises(bank).abstain(rounds.ballot().ceremony(), plan.order().epoch());
+                new Promises(bank)
+                        .abstain(rounds.ballot().ceremony(), plan.order().epoch());
         }
     }
 
     /// A volume may have come back since the report, and voted.
     private void requireAsReported(StoppedNode node, Report own) throws IOException {
         for (Act.Restart.Seat offer : own.offers()) {
-            if (offer.node().equals(node.name()) && !offer.votingKey().equals(node.replica().votingKey()))
+            if (offer.node().equals(node.name())
+                    && !offer.votingKey().equals(node.replica().votingKey()))
                 throw new CommandFailure(node.name() + " is on another disk than it was at the report: report again");
         }
         Certificate<Commit> newest = node.replica().newestCertificate();
-        if (newest != null && newest.statement().height() >= rounds.plan().last().height()) {
+        if (newest != null
+                && newest.statement().height() >= rounds.plan().last().height()) {
             throw new CommandFailure(node.name() + " holds a certificate of height "
                     + newest.statement().height() + ", which the plan leaves out");
         }

@@ -20,7 +20,6 @@ import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
 import meridian.replica.ledger.OpeningBalances;
-import meridian.replica.port.Disk;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.StoppedReplica;
 import meridian.replica.storage.BlockStore;

@@ -24,7 +24,6 @@ import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
-import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
@@ -170,7 +169,8 @@ final class Withdrawal {
 
     static void requireHeld(Cluster cluster) {
         if (!Files.exists(cluster.dir().resolve(RosterFile.RESTART_PENDING)))
-            throw new CommandFailure("no ceremony is under way here: the bank must first run 'meridian restart report'");
+            throw new CommandFailure(
+                    "no ceremony is under way here: the bank must first run 'meridian restart report'");
     }
 
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {

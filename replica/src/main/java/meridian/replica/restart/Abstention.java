@@ -99,7 +99,8 @@ public final class Abstention {
             // Its disk may hold handovers that the restart has overruled, and peers send only later ones.
             if (message instanceof FollowMessage.Probe(long known) && known > epoch && holds())
                 platform.network().send(to, new FollowMessage.Probe(epoch));
-            else if (message instanceof FollowMessage || !isMute()) platform.network().send(to, message);
+            else if (message instanceof FollowMessage || !isMute())
+                platform.network().send(to, message);
         }
 
         @Override

@@ -34,6 +34,8 @@ public record Voter(
         return Math.max(refused, last == null ? 0 : last.number());
     }
 
+    /// A lock gives way only to what the consortium has accepted since.
+    ///
     /// @param carried an earlier ballot in which the consortium accepted the same plan, or 0
     public Voter accept(Ballot ballot, long carried) {
         if (ballot.equals(last) && ballot.number() > refused) return this;

@@ -44,7 +44,8 @@ class VoterTest {
             run.chooseWithoutLiars();
             run.requireSafe();
         }
-        assertTrue(chosen > 100 && calledOff > 100, chosen + " runs chose a plan, and " + calledOff + " called one off");
+        assertTrue(
+                chosen > 100 && calledOff > 100, chosen + " runs chose a plan, and " + calledOff + " called one off");
     }
 
     @Test

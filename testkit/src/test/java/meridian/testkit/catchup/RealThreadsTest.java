@@ -174,7 +174,7 @@ class RealThreadsTest {
                         OrderingSettings.DEFAULT,
                         settings,
                         FormerKeys.NONE,
- Abstention.NONE));
+                        Abstention.NONE));
         replica.follower().listen(new Results(name));
         replica.start();
         running.put(name, new Running(platform, disk, replica));

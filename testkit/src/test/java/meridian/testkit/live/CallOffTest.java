@@ -58,7 +58,8 @@ class CallOffTest extends CeremonySandbox {
         Files.write(dir.resolve("banks/B02/restart.report"), Files.readAllBytes(root.resolve("liars-report")));
         Files.move(root.resolve("offered"), root.resolve("signing"));
         Files.move(dataOf("core-2"), root.resolve("emptied"));
-        Files.move(root.resolve("signing"), Files.createDirectory(dataOf("core-2")).resolve("signing"));
+        Files.move(
+                root.resolve("signing"), Files.createDirectory(dataOf("core-2")).resolve("signing"));
         run(sign + as("B02"));
         for (String bank : List.of("B01", "B05", "B06", "B07")) fails("comes too late", sign + as(bank));
         fails("too few approvals: 0 of the 5", "restart finish " + file);

@@ -1,7 +1,6 @@
 package meridian.testkit.scenario;
 
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,37 +11,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import meridian.protocol.act.Act;
-import meridian.protocol.act.Change;
-import meridian.protocol.act.ProvenKey;
-import meridian.protocol.chain.Block;
-import meridian.protocol.crypto.PublicKey;
-import meridian.protocol.crypto.Signable;
-import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
-import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
-import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
-import meridian.replica.restart.Abstention;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Plan;
-import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.Report;
-import meridian.replica.restart.Salvage;
-import meridian.replica.restart.StoppedReplica;
-import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
-import meridian.testkit.simulation.machine.Dice;
 import org.junit.jupiter.api.Test;
 
 /// A signature on a restart binds its bank, and counts only under a key in force.
