@@ -40,7 +40,7 @@ that gateway has given. `chaos` no longer excuses the refusal of a cancelled id.
 
 **Cost.** A bank with two gateways mostly gets `unknown` for an overload, with the same HTTP code and the same rule for giving up.
 
-**Not chosen.** Holding each refusal for a look. In an overload that takes longer than a refusal may.
+**Not enough.** A look from before the call proves nothing. [A poll after each call](bug-seeds-refuse-what-is-placed.md) has replaced these rules on looks.
 
 ## What no design can do
 

@@ -1,9 +1,31 @@
-# A simulated gateway refuses a transfer that is already on the ledger
+# A gateway refused a transfer that was already on the ledger
 
-**Found by** the seed search: seeds 5027 and 5503 of `faults` on 98a55315. It is open.
+**Found by** the seed search: seeds 5027 and 5503 of `faults` on 98a55315.
 
-**How it showed.** `REFUSED_NEVER_APPLIES`, by the stricter check that no id is refused which was on the ledger before the call. In 5027 the bank has two gateways, the writer refuses, and members are killed and cut off just before.
+**How it showed.** `REFUSED_NEVER_APPLIES`. Both seeds are alike. The ledger had stood still for over 2 s, and the writer had proven its head about a second before the call.
+Then the ledger went on, and the twin took over and paid. No new certificate had reached the writer, which said `refused no_quorum`.
 
-**Cause.** Not traced, and not tried on real processes. A suspect is `Fitness.hasLookedToTheEnd`, which goes by the last certificate that this gateway has seen.
+**Cause.** Every rule for `refused` rested on news from before the call: a look since the last certificate, members heard within 1.2 s, no twin heard of. A takeover needs 100 ms, so none proves anything.
+Scenarios then showed two more ways with no liar: a full writer that was just cut off, and a writer that misses the end of an outage, each beside a gateway that it had never heard of.
 
-**Test.** `KnownSeedsTest.aSecondGatewayRefusesNoTransferThatIsOnTheLedger`, which runs 5027. It needs a scenario, since any change may shift the seed.
+**Fix.** One rule, in `Refusals`, the only code that makes an answer `refused`. A write that is turned away is `unknown`. The writer then polls the members, and each names the last opening that it has executed for the bank.
+A twin pays only after 2f+1 members have executed its opening, and any 2f+1 answers include an honest one of those. So 2f+1 answers that name the writer's own opening prove that it knew every id when the call came.
+The rules on looks are deleted. HTTP, the SDK, TypeScript and the commands only pass the status on, and ISO 20022 says `PDNG` for both.
+
+**Test.** `ProvenRefusalsTest`, and `UnknownFateTest.aWriterThatMissesTheEndOfAnOutageKnowsNoFateForWhatItsSpareThenPaid` for the seeds' case. These four failed before.
+
+**Cost.** A refusal takes a round trip, and an `unknown` up to a second at a writer that was just cut off. `Polled` has 32 more bytes.
+A bank with two gateways gets `unknown` whenever more than f members are down, and now gets `refused` in an overload.
+
+**Not chosen.** A poll and then a proven head. That waits for a certificate, which is slow in an overload, and in an outage the members' last blocks often have none.
+
+## With more than f members down
+
+Then there is no proof. Take a writer that hears f+1 members of 3f+1, all naming its opening. In one world the rest are down. In another, f of those it hears lie, the last is cut off with it,
+and a second gateway pays through the liars and the other 2f. The writer gets the same messages in both. Nor can it know that it is alone: a new gateway must be able to open when the old one is gone for good,
+and cannot tell that from a cut.
+
+So a design either says `unknown` to every bank in every such outage, or can be wrong in the second world. Beside a twin that it has heard from, or if it is set up as a spare, a gateway says `unknown`.
+Otherwise it says `refused` if f+1 members name its opening after the call and none has named another, since a bank with one gateway is promised that word in an outage, and there it is always true.
+It is false only with a lying member, a partition and a second gateway that the writer has not heard from since it started, all at once. `ProvenRefusalsTest.aWriterThatIsCutOffWithALiarKnowsNoFate` shows that, marked `@KnownBug`.
+A caller who follows the manual loses nothing by it, since the attempt that paid was not refused. Making `Refusals.isWordEnough` false gives the other design.

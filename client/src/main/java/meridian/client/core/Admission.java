@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 /// operation that causes it is certified.
 final class Admission {
     /// Why new ids are turned away.
-    record Denial(Status status, String reason) {}
+    ///
+    /// @param isProvable [Refusals] may yet make the status `refused`
+    record Denial(Status status, String reason, boolean isProvable) {
+        static Denial unknown(String reason, boolean isProvable) {
+            return new Denial(Status.UNKNOWN, reason, isProvable);
+        }
+    }
 
     private static final int IDS_EXPECTED_AT_ONCE = 512;
 
@@ -127,7 +133,7 @@ final class Admission {
         }
         for (int left = count; ; cursor.next(), position++) {
             if (denial == null) outbox.enqueue(cursor, submission, position);
-            else submission.answer(position, denial.status(), denial.reason());
+            else submission.turnAway(position, denial);
             if (--left == 0) return;
         }
     }

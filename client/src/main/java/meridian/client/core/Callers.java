@@ -95,6 +95,7 @@ final class Callers {
     }
 
     void leavePending(Submission submission, String reason) {
+        submission.proofEnded(false);
         submission.leaveRestPending(reason);
         update(submission);
     }

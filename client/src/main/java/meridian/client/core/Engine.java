@@ -81,7 +81,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
         floor = new Floor(environment, certificates);
         fitness = new Fitness(environment, certificates);
-        tenure = new Tenure(environment, signer, inbox, nodes, certificates, fitness, queries, proven, this);
+        tenure = new Tenure(environment, signer, inbox, nodes, certificates, floor, fitness, queries, proven, this);
         early = new EarlyCertificates(environment, certificates, floor, queries, this);
         wishes = tenure.writes().callers().wishes();
         results = new Results(tenure, early);
@@ -146,7 +146,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
                 return queries.replied(from, reply);
             }
             case ClientMessage.Unavailable(long id) -> queries.declined(from, id);
-            case ClientMessage.Polled report -> floor.reported(from, report);
+            case ClientMessage.Polled report -> {
+                floor.reported(from, report);
+                tenure.writes().refusals().reported(from, report, tenure.opening());
+            }
             case ClientMessage.Relay relay -> read(from, relay);
             case ClientMessage.Lacking answer -> tenure.outbox().resendLacking(from, answer);
             case ClientMessage.Relayed receipt -> spare.receipt(from, receipt);

@@ -25,9 +25,6 @@ final class Fitness {
     /// Callers wait through an opening, so a takeover is no problem unless it takes longer.
     private static final long TAKEOVER_NANOS = 1_000_000_000;
 
-    /// The head is asked for twice a second.
-    private static final long LAST_LOOK_NANOS = 1_500_000_000;
-
     private final Loop loop;
     private final int bank;
     private final long quorumTimeoutNanos;
@@ -40,7 +37,6 @@ final class Fitness {
     private long progressNanos;
     private long servedNanos;
     private long chainLength;
-    private long lostTouchNanos;
     private final long startedNanos;
 
     Fitness(Environment environment, Certificates certificates) {
@@ -48,7 +44,7 @@ final class Fitness {
         bank = environment.bank();
         quorumTimeoutNanos = environment.settings().quorumTimeout().toNanos();
         this.certificates = certificates;
-        startedNanos = lostTouchNanos = ranNanos = tickNanos = progressNanos = loop.nanoTime();
+        startedNanos = ranNanos = tickNanos = progressNanos = loop.nanoTime();
         wokenNanos = lookedNanos = tickNanos - LOOKING_NANOS;
         servedNanos = tickNanos - TAKEOVER_NANOS;
     }
@@ -76,21 +72,6 @@ final class Fitness {
         return !hasQuorum() && loop.nanoTime() - startedNanos >= quorumTimeoutNanos;
     }
 
-    /// Too few members have been heard lately to rule out a takeover.
-    void lostTouch() {
-        lostTouchNanos = loop.nanoTime();
-    }
-
-    /// Whether the bank's head has been proven since [#lostTouch], and until about the last certificate.
-    boolean hasLookedToTheEnd() {
-        return lookedNanos - lostTouchNanos >= 0
-                && loop.nanoTime() - lookedNanos - LAST_LOOK_NANOS < certificates.ageNanos();
-    }
-
-    boolean hasLookedSinceLastCertificate() {
-        return loop.nanoTime() - lookedNanos <= certificates.ageNanos();
-    }
-
     /// Whether it was frozen until a moment ago, so that what it knows may be old.
     boolean hasJustWoken() {
         return running() - wokenNanos < LOOKING_NANOS;
@@ -104,16 +85,6 @@ final class Fitness {
 
     boolean owesALook() {
         return hasJustWoken() && lookedNanos - wokenNanos < 0;
-    }
-
-    /// Whether a call may be refused on what is known. One that came as the gateway woke needs a head that was asked
-    /// for since, because the time for a look may have passed without one.
-    boolean hasLookedFor(long calledNanos) {
-        return calledNanos - lookingUntilNanos() >= 0 || lookedNanos - wokenNanos >= 0 || hasLookedSince(calledNanos);
-    }
-
-    boolean hasLookedSince(long calledNanos) {
-        return lookedNanos - calledNanos >= 0;
     }
 
     long lookingUntilNanos() {

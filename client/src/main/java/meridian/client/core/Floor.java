@@ -134,10 +134,21 @@ final class Floor {
         return waiter.floor;
     }
 
-    void reported(Peer.Node from, ClientMessage.Polled report) {
+    /// Whether a member of the present committee has answered a poll, about the present epoch.
+    boolean counts(Peer.Node from, ClientMessage.Polled report) {
         Committee committee = certificates.epochs().current();
-        boolean counts = report.epoch() == committee.epoch() && committee.seatOf(from.name()) != Committee.NO_SEAT;
-        if (!counts || report.number() > lastNumber) return;
+        return report.epoch() == committee.epoch()
+                && committee.seatOf(from.name()) != Committee.NO_SEAT
+                && report.number() <= lastNumber;
+    }
+
+    long lastPoll() {
+        return lastNumber;
+    }
+
+    void reported(Peer.Node from, ClientMessage.Polled report) {
+        if (!counts(from, report)) return;
+        Committee committee = certificates.epochs().current();
         latestReports.put(from.name(), report.height());
         for (Round round : rounds) {
             boolean isNews =
@@ -206,7 +217,7 @@ final class Floor {
         else loop.after(GATHERING_NANOS, task);
     }
 
-    private void poll() {
+    void poll() {
         lastNumber++;
         if (!gathered.isEmpty()) {
             if (rounds.isEmpty()) nextPollNanos = loop.nanoTime() + silence.failed();

@@ -240,14 +240,22 @@ final class Nodes {
         return areHeardWithin(IN_TOUCH_NANOS);
     }
 
+    int membersInTouch() {
+        return heardWithin(IN_TOUCH_NANOS);
+    }
+
     boolean areHeardWithin(long nanos) {
+        return 3 * heardWithin(nanos) > members.peers.size();
+    }
+
+    private int heardWithin(long nanos) {
         long now = loop.nanoTime();
         int heard = 0;
         for (Peer.Node member : members.peers) {
             Long last = heardNanos.get(member);
             if (last != null && now - last < nanos) heard++;
         }
-        return 3 * heard > members.peers.size();
+        return heard;
     }
 
     void disconnected(Peer.Node peer) {

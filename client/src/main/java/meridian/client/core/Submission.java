@@ -43,6 +43,9 @@ final class Submission implements Answers {
     private boolean awaitsLook;
 
     private @Nullable String openReason;
+    /// The positions that are turned away, and become `refused` if [Refusals] proves their ids unused.
+    private @Nullable BitSet unproven;
+
     private boolean isGuest;
     private boolean isProlonged;
     private boolean isForwarded;
@@ -182,7 +185,7 @@ final class Submission implements Answers {
     }
 
     boolean isAnswered() {
-        return unanswered == 0 && !awaitsLook;
+        return unanswered == 0 && !awaitsLook && unproven == null;
     }
 
     BitSet answered() {
@@ -212,6 +215,23 @@ final class Submission implements Answers {
         reasons[position] = reason;
         if (status.isOpen()) openReason = reason;
         unanswered--;
+    }
+
+    void turnAway(int position, Admission.Denial denial) {
+        if (isAnswered(position)) return;
+        answer(position, denial.status(), denial.reason());
+        if (!denial.isProvable()) return;
+        if (unproven == null) unproven = new BitSet();
+        unproven.set(position);
+    }
+
+    boolean awaitsProof() {
+        return unproven != null;
+    }
+
+    void proofEnded(boolean isProven) {
+        if (unproven != null && isProven) unproven.stream().forEach(position -> statuses[position] = Status.REFUSED);
+        unproven = null;
     }
 
     /// The spare that forwarded it has a final answer for this position.

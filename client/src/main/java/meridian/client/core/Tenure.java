@@ -89,6 +89,7 @@ final class Tenure implements BankChain.Listener {
             Inbox inbox,
             Nodes nodes,
             Certificates certificates,
+            Floor floor,
             Fitness fitness,
             Queries queries,
             ProvenBatches proven,
@@ -102,7 +103,7 @@ final class Tenure implements BankChain.Listener {
         this.proven = proven;
         this.listener = listener;
         this.fitness = fitness;
-        writes = new Writes(environment, this, nodes, fitness, listener::forward);
+        writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
 ///
-/// A write that is turned away was never sent. Only the writer can add that its ids are unused, and only while it would
-/// have heard of a takeover: it then says `refused`. Any other gateway says `unknown` of the ids that it does not know.
+/// A write that is turned away was never sent, and its new ids are `unknown`. Only the writer can add that they are
+/// unused: see [Refusals].
 final class Writes {
     /// Beyond those queued: room for a full window, for retries that wait on it, and for what piles up while the
     /// gateway's process is paused and while it then looks.
@@ -23,8 +23,6 @@ final class Writes {
 
     /// Nobody waits for the index, so it may fall this many queues behind: over a second of the largest bank's load.
     private static final int INDEX_SLACK = 5;
-
-    private static final long LATE_LOOK_NANOS = 3_000_000_000L;
 
     /// More than a turn of the [Inbox] can add.
     private static final int RELEASED_PER_TURN = 4 * Inbox.TURN_WEIGHT;
@@ -37,17 +35,23 @@ final class Writes {
     private final Fitness fitness;
     private final Consumer<Submission> forward;
     private final Callers callers;
+    private final Refusals refusals;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Turns turns = new Turns();
     private boolean isReleasePlanned;
 
-    Writes(Environment environment, Tenure tenure, Nodes nodes, Fitness fitness, Consumer<Submission> forward) {
+    Writes(Environment environment, Tenure tenure, Nodes nodes, Certificates certificates, Floor floor, Fitness fitness, Consumer<Submission> forward) {
         this.nodes = nodes;
         this.forward = forward;
         this.environment = environment;
         this.tenure = tenure;
         this.fitness = fitness;
         callers = new Callers(environment.loop(), this::whyUnanswered);
+        refusals = new Refusals(environment, certificates, floor, fitness, nodes, callers);
+    }
+
+    Refusals refusals() {
+        return refusals;
     }
 
     Callers callers() {
@@ -69,13 +73,14 @@ final class Writes {
     void lifeEnded() {
         turns = new Turns();
         held.clear();
+        refusals.lifeEnded();
         callers.untold().forget();
         callers.firstAnswers().lifeEnded();
     }
 
     void tick() {
         turns.forgetDepartedCallers();
-        if (!nodes.areInTouch()) fitness.lostTouch();
+        refusals.tick();
         if (!nodes.areInTouch() || fitness.hasJustWoken()) callers.untold().forgetIfTwinned();
         if (!isReleasePlanned) release();
     }
@@ -96,14 +101,8 @@ final class Writes {
         if (isReleasePlanned) environment.loop().after(0, this::release);
     }
 
-    /// Overloaded members answer a look late. Without it the write could only be `pending`, and its caller would have
-    /// to send it until it is certified, which prolongs the overload.
     private boolean isDue(Held write) {
-        long lateNanos = fitness.running() - write.untilNanos;
-        return lateNanos >= 0
-                && (lateNanos >= LATE_LOOK_NANOS
-                        || fitness.hasLookedFor(write.submission.calledNanos())
-                        || !fitness.hasQuorum());
+        return fitness.running() - write.untilNanos >= 0;
     }
 
     void readmitWaiting() {
@@ -126,17 +125,16 @@ final class Writes {
         String bar = bar();
         if (bar == null || !tenure.isLive()) return;
         for (Submission submission : submissions) {
-            boolean knowsEveryId = tenure.state() == WRITING && !tenure.mayBeSuperseded();
-            Denial denial = new Denial(knowsEveryId ? Status.REFUSED : Status.UNKNOWN, bar);
             turns.takeWaiting().forEach(early -> callers.leavePending(early, bar));
-            lookUp(submission, denial);
-            callers.leavePending(submission, bar);
+            lookUp(submission, Denial.unknown(bar, canProveUnused()));
+            submission.leaveRestPending(bar);
+            callers.update(submission);
         }
     }
 
     /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
     void answerWithoutWriter(Submission submission) {
-        lookUp(submission, new Denial(Status.UNKNOWN, Reasons.NO_QUORUM));
+        lookUp(submission, Denial.unknown(Reasons.NO_QUORUM, false));
         callers.leavePending(submission, Reasons.NOT_THE_WRITER);
     }
 
@@ -217,6 +215,7 @@ final class Writes {
         }
         try {
             Admission.admit(environment.store(), tenure.outbox(), callers, submission, told);
+            if (submission.awaitsProof()) refusals.prove(submission);
             return true;
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);
@@ -226,27 +225,21 @@ final class Writes {
 
     /// Only a writer's opening rules out what an earlier life or another gateway did with this very call.
     private Denial denialOf(Submission submission, Denial denial) {
-        if (denial.status() == Status.REFUSED && hasCurrentNews(submission.calledNanos())) return denial;
-        if (!submission.mayBeSigned()) return new Denial(Status.UNKNOWN, denial.reason());
-        return new Denial(
-                Status.PENDING, submission.isForwarded() && bar() == null ? Reasons.NOT_THE_WRITER : denial.reason());
+        if (!submission.mayBeSigned()) return denial;
+        boolean isElsewhere = submission.isForwarded() && bar() == null && !denial.isProvable();
+        return new Denial(Status.PENDING, isElsewhere ? Reasons.NOT_THE_WRITER : denial.reason(), denial.isProvable());
     }
 
-    /// While the ledger runs, another gateway can take over and pay sooner than this one notices that it is cut off.
-    private boolean hasCurrentNews(long calledNanos) {
-        if (!callers.untold().hasTwin()) return fitness.hasLookedFor(calledNanos);
-        if (fitness.hasQuorum()) return fitness.hasLookedSince(calledNanos);
-        return fitness.hasLookedFor(calledNanos) && fitness.hasLookedSinceLastCertificate();
+    private boolean canProveUnused() {
+        return tenure.state() == WRITING && !tenure.mayBeSuperseded() && refusals.canBeProven();
     }
 
     private @Nullable Denial denial() {
         // To sign is always safe, and is the quickest look: if another gateway has taken over, the batch is void.
         if (!isFull() && (fitness.hasQuorum() || fitness.hasJustWoken())) return null;
-        boolean knowsEveryId =
-                !tenure.mayBeSuperseded() && nodes.areInTouch() && (fitness.hasQuorum() || fitness.hasLookedToTheEnd());
-        Status status = knowsEveryId ? Status.REFUSED : Status.UNKNOWN;
-        if (!fitness.hasQuorum()) return new Denial(status, Reasons.NO_QUORUM);
-        return isDisabled() ? new Denial(Status.UNKNOWN, Reasons.CHAIN_STUCK) : new Denial(status, Reasons.OVERLOADED);
+        if (!fitness.hasQuorum()) return Denial.unknown(Reasons.NO_QUORUM, canProveUnused());
+        if (isDisabled()) return Denial.unknown(Reasons.CHAIN_STUCK, false);
+        return Denial.unknown(Reasons.OVERLOADED, canProveUnused());
     }
 
     private boolean isFull() {

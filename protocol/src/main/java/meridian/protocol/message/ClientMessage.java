@@ -1,5 +1,6 @@
 package meridian.protocol.message;
 
+import meridian.protocol.crypto.Hash;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -31,7 +32,7 @@ public sealed interface ClientMessage extends Message {
             .with(7, Reply.class, Reply::read)
             .with(8, Unavailable.class, in -> new Unavailable(in.u64()))
             .with(9, Poll.class, in -> new Poll(in.u64()))
-            .with(10, Polled.class, in -> new Polled(in.u64(), in.u64(), in.u64()))
+            .with(10, Polled.class, in -> new Polled(in.u64(), in.u64(), in.u64(), Hash.read(in)))
             .with(11, Relay.class, in -> new Relay(in.u64(), new Bytes(in.bytes(Relay.MAX_BYTES))))
             .with(12, Relayed.class, in -> new Relayed(in.u64(), in.bool()))
             .with(13, Present.class, in -> new Present(Certificate.readOutcome(in)))
@@ -280,7 +281,9 @@ public sealed interface ClientMessage extends Message {
 
     /// The member's word that it has signed, in all its lives, no result of this epoch above this height and none that
     /// ends the epoch.
-    record Polled(long number, long epoch, long height) implements ClientMessage {
+    ///
+    /// @param opening the last that it has executed for the bank that asks. It has signed no COMMIT for a later one
+    record Polled(long number, long epoch, long height, Hash opening) implements ClientMessage {
         @Override
         public Lane lane() {
             return Lane.QUERIES;
@@ -288,7 +291,7 @@ public sealed interface ClientMessage extends Message {
 
         @Override
         public void write(Writer out) {
-            out.u64(number).u64(epoch).u64(height);
+            out.u64(number).u64(epoch).u64(height).put(opening);
         }
     }
 

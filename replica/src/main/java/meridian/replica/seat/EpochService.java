@@ -96,7 +96,7 @@ final class EpochService {
         Decision decided = guard.decided();
         signableBefore = decided == null ? 0 : decided.height();
         feed.reach().seated(seat.epoch(), () -> guard.backedHeight(seat.epoch()));
-        tellReach(standing.commit());
+        tellReach(standing);
         tree = new BlockTree(node.batches(), standing.asRoot(), node.timing().millis(Span.FAR_BEHIND));
         consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, new Around());
         pace = new Pace(node.timing());
@@ -261,7 +261,7 @@ final class EpochService {
                 block,
                 waste.bytes(termsChangedNanos != null
                         && nowNanos - termsChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
-        tellReach(commit);
+        tellReach(standing);
         if (hasDecided(commit)) {
             certifier.sign(commit, signed -> {
                 feed.committed(signed, results);
@@ -276,10 +276,11 @@ final class EpochService {
         seat.post(() -> ending.signed().accept(end));
     }
 
-    private void tellReach(Commit executed) {
+    private void tellReach(Standing standing) {
+        Commit executed = standing.commit();
         if (executed.epoch() == seat.epoch() && executed.endsEpoch())
-            feed.reach().executed(seat.epoch() + 1, executed.height());
-        else if (executed.height() >= signableBefore) feed.reach().executed(seat.epoch(), executed.height());
+            feed.reach().executed(seat.epoch() + 1, executed.height(), standing.banks());
+        else if (executed.height() >= signableBefore) feed.reach().executed(seat.epoch(), executed.height(), standing.banks());
     }
 
     private void gathered(Certificate<Commit> certificate) {

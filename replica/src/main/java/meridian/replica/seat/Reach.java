@@ -1,5 +1,7 @@
 package meridian.replica.seat;
 
+import meridian.protocol.proof.BankState;
+import java.util.List;
 import java.util.function.LongSupplier;
 import meridian.protocol.message.ClientMessage.Polled;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Reach {
     private long epoch;
     private long executedHeight = -1;
+    private List<BankState> banks = List.of();
     private long outcomeEpoch;
     private long outcomeHeight;
     private LongSupplier backedHeight = () -> 0;
@@ -24,7 +27,8 @@ final class Reach {
     }
 
     /// The member has signed no COMMIT above this height, and none that ends this epoch.
-    synchronized void executed(long inEpoch, long height) {
+    synchronized void executed(long inEpoch, long height, List<BankState> banksThen) {
+        banks = banksThen;
         epoch = inEpoch;
         executedHeight = height;
     }
@@ -33,9 +37,10 @@ final class Reach {
         if (inEpoch == outcomeEpoch) outcomeHeight = Math.max(outcomeHeight, height);
     }
 
-    synchronized @Nullable Polled answer(long poll) {
+    synchronized @Nullable Polled answer(long poll, int bank) {
         if (executedHeight < 0) return null;
         long early = outcomeEpoch == epoch ? Math.min(outcomeHeight, backedHeight.getAsLong()) : 0;
-        return new Polled(poll, epoch, Math.max(executedHeight, early));
+        BankState state = bank < banks.size() ? banks.get(bank) : BankState.NEW;
+        return new Polled(poll, epoch, Math.max(executedHeight, early), state.head().opening());
     }
 }

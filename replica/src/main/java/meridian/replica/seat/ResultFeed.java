@@ -87,7 +87,7 @@ final class ResultFeed {
 
     /// Answers on the caller's thread, so that no read waits for a loop and no poll takes a loop's time.
     private void poll(Peer.Gateway gateway, long number) {
-        ClientMessage.Polled answer = reach.answer(number);
+        ClientMessage.Polled answer = reach.answer(number, gateway.bank());
         if (answer != null) network.send(gateway, answer);
     }
 

@@ -189,8 +189,8 @@ class EarlyAnswersTest {
         Interference dropped = consortium
                 .network()
                 .alter(envelope -> List.of(
-                        envelope.message() instanceof ClientMessage.Polled(long number, long epoch, long height)
-                                ? new ClientMessage.Polled(number, epoch, height + 500)
+                        envelope.message() instanceof ClientMessage.Polled(long number, long epoch, long height, var opening)
+                                ? new ClientMessage.Polled(number, epoch, height + 500, opening)
                                 : envelope.message()));
         var read = gateway.balance(alice.id(), 0);
         consortium.runFor(ofMillis(100));

@@ -163,7 +163,7 @@ class FailoverTest {
         var early = spare.submit(transfer(1), null, ofSeconds(10));
         consortium.runFor(ofSeconds(3));
 
-        Answer refusal = Answer.uncertified(Status.REFUSED, Reasons.NO_QUORUM);
+        Answer refusal = Answer.uncertified(Status.UNKNOWN, Reasons.NO_QUORUM);
         assertEquals(List.of(refusal, refusal), List.of(send(writer, transfer(1)), send(spare, transfer(1))));
         assertFalse(spare.core().status().canPay());
         down.forEach(SimNode::resume);
@@ -220,12 +220,11 @@ class FailoverTest {
             if (envelope.isTo(writer) && envelope.carries(ClientMessage.Relay.class)) letters.add(envelope.message());
             return List.of(envelope.message());
         });
-        List<SimNode> down = consortium.voters().subList(0, 2);
-        down.forEach(SimNode::pause);
+        var cut = Plots.stopOrdering(consortium);
         consortium.runFor(ofSeconds(3));
         assertEquals(Status.REFUSED, send(spare, transfer(5)).status());
         taking.end();
-        down.forEach(SimNode::resume);
+        cut.end();
         spare.kill();
 
         for (Duration later : List.of(ofSeconds(2), ofSeconds(12))) {

@@ -1,5 +1,7 @@
 package meridian.testkit.scenario;
 
+import meridian.testkit.simulation.network.Interference;
+import meridian.protocol.message.ConsensusMessage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
@@ -39,6 +41,11 @@ final class Plots {
                 .map(bank -> bank.account(0).pay(bank.account(1), 1))
                 .toList()
                 .forEach(deadline::awaitCertificate);
+    }
+
+    /// Nothing is certified until this ends, though every member still answers the gateways.
+    static Interference stopOrdering(Consortium consortium) {
+        return consortium.network().drop(sent -> sent.carries(ConsensusMessage.class));
     }
 
     /// A list that grows with each statement that leaves the node under its present seat.

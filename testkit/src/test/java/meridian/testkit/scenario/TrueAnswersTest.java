@@ -98,7 +98,7 @@ class TrueAnswersTest {
         var stall = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
         Operation open = transfer();
         var _ = writer.submit(open, null, ofSeconds(1));
-        consortium.voters().subList(0, 2).forEach(SimNode::kill);
+        var cut = Plots.stopOrdering(consortium);
         consortium.runFor(ofSeconds(3));
 
         Operation refused = transfer();
@@ -110,7 +110,7 @@ class TrueAnswersTest {
 
         writer.kill();
         stall.end();
-        consortium.nodes().stream().filter(node -> !node.isUp()).forEach(SimNode::start);
+        cut.end();
         consortium.within(ofSeconds(30)).await("its answers", first::isDone);
         assertEquals(Status.REFUSED, first.join().status(1));
     }

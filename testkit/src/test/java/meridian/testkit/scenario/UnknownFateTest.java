@@ -84,9 +84,36 @@ class UnknownFateTest {
     }
 
     @Test
-    void aWriterThatHearsTheRemainingMembersRefusesAndSoDoesItsSpare() {
+    void aWriterThatMissesTheEndOfAnOutageKnowsNoFateForWhatItsSpareThenPaid() {
         consortium.runFor(ofSeconds(1));
         loseQuorum();
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(writer)
+                        && !sent.carries(ClientMessage.Polled.class)
+                        && !sent.carries(ClientMessage.Relay.class));
+        consortium.nodes().stream().filter(node -> !node.isUp()).forEach(Host::start);
+        bank.switchTo(spare);
+        Operation paid = transfer();
+        assertTrue(send(spare, paid).isApplied());
+
+        assertEquals(Status.UNKNOWN, atOnce(writer, paid).status());
+    }
+
+    @Test
+    void besideATwinTheRemainingMembersAreTooFewToRuleOutATakeover() {
+        consortium.runFor(ofSeconds(1));
+        loseQuorum();
+
+        Answer unknown = Answer.uncertified(Status.UNKNOWN, Reasons.NO_QUORUM);
+        assertEquals(List.of(unknown, unknown), List.of(atOnce(writer, transfer()), atOnce(spare, transfer())));
+    }
+
+    @Test
+    void aWriterThatHearsAQuorumWhichCertifiesNothingRefusesAndSoDoesItsSpare() {
+        consortium.runFor(ofSeconds(1));
+        Plots.stopOrdering(consortium);
+        consortium.runFor(ofSeconds(3));
         // Then no answer to a question shows that the members are there.
         consortium.network().drop(sent -> sent.isFrom(writer) && sent.carries(ClientMessage.Query.class));
         spare.kill();
