@@ -12,5 +12,4 @@
 
 **Cost.** Two round trips for such a resend, which may end 250 ms after its timeout.
 
-**Not chosen.** Calling every resend a replay. Without a fault exactly one answer must be new, and programs written for 2.0.0 may book on it. For the same reason a lookup does not use that answer up:
-`api.md` had come to say otherwise, and now says what 2.0.0 promised.
+**Not chosen.** Calling every resend a replay. Without a fault exactly one answer must be new, and programs written for 2.0.0 may book on it. A read [uses that answer up](bug-new-after-a-lookup.md), since the caller then has the outcome.

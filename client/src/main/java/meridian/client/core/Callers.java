@@ -18,6 +18,7 @@ final class Callers {
     private final Loop loop;
     private final Supplier<String> whyUnanswered;
     private final Untold untold = new Untold();
+    private final Shown shown = new Shown();
     private final FirstAnswers firstAnswers;
     private final Wishes wishes;
     private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
@@ -37,6 +38,10 @@ final class Callers {
 
     Untold untold() {
         return untold;
+    }
+
+    Shown shown() {
+        return shown;
     }
 
     FirstAnswers firstAnswers() {

@@ -92,7 +92,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         balances = new Balances(loop, certificates, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven, early);
         rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
-        tenure.writes().callers().firstAnswers().lookWith(this::isStillWriter);
+        tenure.writes().callers().firstAnswers().lookWith(this::toldElsewhere);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
     }
@@ -310,6 +310,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private void rosterChanged(Roster roster) {
         listener.rosterChanged(roster);
         nodes.update(roster, certificates.epochs().current());
+    }
+
+    private CompletableFuture<Long> toldElsewhere(long deadlineNanos) {
+        return isStillWriter(deadlineNanos)
+                .thenCombine(guests.highestShown(deadlineNanos), (isWriter, shown) -> isWriter ? shown : Long.MAX_VALUE);
     }
 
     private CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {

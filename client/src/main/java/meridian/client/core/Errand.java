@@ -20,7 +20,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// The messages on a [Line]: the two calls that only the writer can answer, and its answers.
+/// The messages on a [Line]: the two calls that only the writer can answer, its one question, and the answers.
 sealed interface Errand extends Writable {
     int MAX_REASON_BYTES = 64;
 
@@ -28,9 +28,11 @@ sealed interface Errand extends Writable {
             .with(1, Submit.class, Submit::read)
             .with(2, Submitted.class, in -> new Submitted(in.u64(), in.list(Gateway.MAX_SUBMISSION, Run::read)))
             .with(3, Find.class, in -> new Find(in.u64(), in.u64(), readId(in), in.u64()))
-            .with(4, Found.class, in -> new Found(in.u64(), in.optional(Errand::readLookup)));
+            .with(4, Found.class, in -> new Found(in.u64(), in.optional(Errand::readLookup)))
+            .with(5, AskShown.class, in -> new AskShown(in.u64()))
+            .with(6, ShownThrough.class, in -> new ShownThrough(in.u64(), in.u64()));
 
-    /// The spare's, which the answer repeats.
+    /// The asker's, which the answer repeats.
     long number();
 
     /// A caller's write.
@@ -114,6 +116,22 @@ sealed interface Errand extends Writable {
             if (lookup.answer() != null) writeAnswer(out, lookup.answer());
             Kind kind = lookup.kind();
             out.optional(kind == null ? null : o -> o.u8(kind.ordinal())).u64(lookup.asOf());
+        }
+    }
+
+    /// The writer's question: see [FirstAnswers].
+    record AskShown(long number) implements Errand {
+        @Override
+        public void write(Writer out) {
+            out.u64(number);
+        }
+    }
+
+    /// The spare's reads have shown no outcome above this height.
+    record ShownThrough(long number, long height) implements Errand {
+        @Override
+        public void write(Writer out) {
+            out.u64(number).u64(height);
         }
     }
 

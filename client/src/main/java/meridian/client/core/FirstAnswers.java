@@ -8,9 +8,9 @@ import meridian.client.Basis;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 
-/// Tells a resend the outcome that this gateway has told nobody. The bank's other gateway may have taken over and told
-/// it a moment ago, and no timer can rule that out. So where there is one, it is called new only after a look at the
-/// ledger that began after the resend.
+/// Tells a resend the outcome that this gateway has neither told nor [Shown] to anybody. The bank's other gateway may
+/// have shown it, or taken over and told it a moment ago, and no timer can rule that out. So where there is one, it is
+/// called new only after that gateway and the members have been asked, since the resend.
 final class FirstAnswers {
     /// Less than [Submission#prolong] adds to a call, with the tick that ends a look.
     private static final long SHORTEST_LOOK_NANOS = 150_000_000;
@@ -25,7 +25,7 @@ final class FirstAnswers {
 
     private final Loop loop;
     private final Callers callers;
-    private LongFunction<CompletableFuture<Boolean>> isStillWriter = _ -> CompletableFuture.completedFuture(false);
+    private LongFunction<CompletableFuture<Long>> toldElsewhere = _ -> CompletableFuture.completedFuture(Long.MAX_VALUE);
     private List<Due> gathered = new ArrayList<>();
     private long life;
 
@@ -34,14 +34,16 @@ final class FirstAnswers {
         this.callers = callers;
     }
 
-    /// @param look takes a deadline, and proves whether this gateway wrote until after it was called
-    void lookWith(LongFunction<CompletableFuture<Boolean>> look) {
-        isStillWriter = look;
+    /// @param look takes a deadline, and gives a height above which no other gateway had given an outcome when it was
+    ///     called
+    void lookWith(LongFunction<CompletableFuture<Long>> look) {
+        toldElsewhere = look;
     }
 
     void tell(Due due) {
-        if (!callers.untold().hasTwin()) {
-            due.tell(false);
+        boolean wasShown = callers.shown().has(due.height, due.index);
+        if (wasShown || !callers.untold().hasTwin()) {
+            due.tell(wasShown);
             return;
         }
         due.submission.prolong();
@@ -66,13 +68,12 @@ final class FirstAnswers {
                 .orElseThrow();
         long lifeBefore = life;
         long eraBefore = callers.untold().era();
-        var _ = isStillWriter
+        var _ = toldElsewhere
                 .apply(now + Math.clamp(leftNanos, SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS))
-                .whenComplete((isWriter, _) -> {
+                .whenComplete((height, _) -> {
                     if (life != lifeBefore) return;
-                    boolean isFirst =
-                            isWriter != null && isWriter && callers.untold().era() == eraBefore;
-                    all.forEach(due -> due.tell(!isFirst));
+                    boolean isSure = height != null && callers.untold().era() == eraBefore;
+                    all.forEach(due -> due.tell(!isSure || due.height <= height));
                     all.stream().map(Due::submission).distinct().forEach(callers::update);
                 });
     }

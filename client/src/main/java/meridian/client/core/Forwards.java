@@ -92,7 +92,9 @@ final class Forwards {
                     Wanted wanted = lookups.remove(number);
                     if (wanted != null) found(wanted, lookup);
                 }
-                case Errand.Submit _, Errand.Find _ -> {}
+                case Errand.AskShown(long number) ->
+                    current.send(Errand.encode(new Errand.ShownThrough(number, callers.shown().highest())));
+                case Errand.Submit _, Errand.Find _, Errand.ShownThrough _ -> {}
             }
         }
         sendMore();

@@ -245,7 +245,10 @@ public final class Gateway implements Receiver {
                 timeout,
                 deadline -> engine.reads
                         .whileLive(() -> engine.receipts.at(height, index, deadline))
-                        .thenCompose(receipt -> engine.rosters.named(receipt, deadline)));
+                        .thenCompose(receipt -> {
+                            engine.reads.shown().add(height, index);
+                            return engine.rosters.named(receipt, deadline);
+                        }));
     }
 
     /// An account's state, or that it does not exist.

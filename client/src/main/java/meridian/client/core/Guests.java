@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -60,6 +61,14 @@ final class Guests {
         }
     }
 
+    /// The highest outcome that any spare's reads had shown when this was called. A spare that does not say so in
+    /// time may have shown any.
+    CompletableFuture<Long> highestShown(long deadlineNanos) {
+        var highest = CompletableFuture.completedFuture(0L);
+        for (Guest guest : bySpare.values()) highest = highest.thenCombine(guest.askShown(deadlineNanos), Math::max);
+        return highest;
+    }
+
     void lifeEnded() {
         List.copyOf(bySpare.values()).forEach(Guest::close);
     }
@@ -72,6 +81,8 @@ final class Guests {
         final Line line = new Line(loop, this::carry);
         final Set<Submission> waiting = new LinkedHashSet<>();
         final Set<Peer.Node> repliedThrough = new HashSet<>();
+        final Map<Long, CompletableFuture<Long>> questions = new HashMap<>();
+        long nextQuestion;
         Peer.Node route;
         long serial;
         long probed;
@@ -120,8 +131,24 @@ final class Guests {
                     var _ = reads.lookup(find.id(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
                             .whenComplete((lookup, _) -> answer(new Errand.Found(find.number(), lookup)));
                 }
-                case Errand.Submitted _, Errand.Found _ -> {}
+                case Errand.ShownThrough(long question, long height) -> shown(question, height);
+                case Errand.Submitted _, Errand.Found _, Errand.AskShown _ -> {}
             }
+        }
+
+        CompletableFuture<Long> askShown(long deadlineNanos) {
+            if (!line.hasRoom()) return CompletableFuture.completedFuture(Long.MAX_VALUE);
+            long question = nextQuestion++;
+            var height = new CompletableFuture<Long>();
+            questions.put(question, height);
+            loop.after(deadlineNanos - loop.nanoTime(), () -> shown(question, Long.MAX_VALUE));
+            answer(new Errand.AskShown(question));
+            return height;
+        }
+
+        private void shown(long question, long height) {
+            CompletableFuture<Long> asked = questions.remove(question);
+            if (asked != null) asked.complete(height);
         }
 
         private void submit(Errand.Submit errand) {

@@ -161,6 +161,7 @@ final class Reads {
             var entries = new ArrayList<FeedEntry>();
             for (FeedSection section : page.sections()) entries.addAll(section.entries());
             entries.removeIf(e -> e.height() < fromHeight || (e.height() == fromHeight && e.index() < fromIndex));
+            if (!entries.isEmpty()) shown().addAllThrough(entries.getLast().height());
             return new Feed(entries, through, certificates.height());
         });
     }
@@ -181,7 +182,7 @@ final class Reads {
             return later("the gateway is behind its chain");
         }
         var used = new BitSet();
-        for (int i = 0; i < ids.size(); i++) used.set(i, find(ids.get(i)).answer() != null);
+        for (int i = 0; i < ids.size(); i++) used.set(i, peek(ids.get(i)).answer() != null);
         // An index that has just failed knows nothing.
         return whileLive(() -> completedFuture(used));
     }
@@ -207,11 +208,20 @@ final class Reads {
 
     /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
     Lookup find(UUID id) {
-        Lookup found = tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
+        Lookup found = peek(id);
         Answer answer = found.answer();
         if (answer == null || !isCertified(found)) return found;
         floor.returned(answer.height());
+        shown().add(answer.height(), answer.index());
         return new Lookup(answer, found.kind(), floor.certifiedHeight());
+    }
+
+    Shown shown() {
+        return tenure.writes().callers().shown();
+    }
+
+    private Lookup peek(UUID id) {
+        return tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
     }
 
     private static boolean isCertified(Lookup lookup) {

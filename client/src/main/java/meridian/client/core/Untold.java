@@ -11,7 +11,7 @@ import java.util.TreeMap;
 final class Untold {
     private static final int MAX_BATCHES = 16_384;
 
-    private record Place(long height, int index) implements Comparable<Place> {
+    record Place(long height, int index) implements Comparable<Place> {
         @Override
         public int compareTo(Place other) {
             return height != other.height ? Long.compare(height, other.height) : Integer.compare(index, other.index);

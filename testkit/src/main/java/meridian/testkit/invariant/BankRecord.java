@@ -31,6 +31,9 @@ final class BankRecord {
         /// Whether its gateway had given the operation's outcome before the call came, and has forgotten nothing since.
         boolean wasTold;
 
+        /// Whether a lookup at any gateway had given the outcome before the call came.
+        boolean wasShown;
+
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
@@ -45,11 +48,13 @@ final class BankRecord {
     private final Map<UUID, Placement> placed = new HashMap<>();
     private final Set<UUID> givenUp = new HashSet<>();
     private final Set<UUID> toldFirst = new HashSet<>();
+    private final Set<UUID> shown = new HashSet<>();
     private final Map<String, Set<Operation>> toldByGateway = new HashMap<>();
 
     Attempt attempted(String gateway, Operation operation) {
         var attempt = new Attempt(gateway, placed.containsKey(operation.id()), operation);
         attempt.wasTold = toldBy(gateway).contains(operation);
+        attempt.wasShown = shown.contains(operation.id());
         attemptsAt(operation.id()).add(attempt);
         return attempt;
     }
@@ -79,6 +84,10 @@ final class BankRecord {
         requireNotGivenUp(id);
     }
 
+    void showed(UUID id) {
+        shown.add(id);
+    }
+
     boolean hadFirstAnswer(UUID id) {
         return toldFirst.contains(id);
     }
@@ -96,6 +105,9 @@ final class BankRecord {
                         recorded.equals(attempt.operation) || isCancel(recorded) || isCancel(attempt.operation),
                         () -> attempt.operation + " was given the outcome of " + recorded);
                 countIfFirst(attempt.operation.id(), answer);
+                ONE_FIRST_ANSWER.require(
+                        answer.replayed() || !attempt.wasShown,
+                        () -> attempt.operation + " was called new after a lookup had given its outcome");
                 if (!answer.basis().isEarly()) toldBy(attempt.gateway).add(attempt.operation);
             }
             case REFUSED -> refused(attempt);

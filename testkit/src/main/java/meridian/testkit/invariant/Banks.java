@@ -158,6 +158,7 @@ public final class Banks {
             } else {
                 recordOf(bank).requireTrue(id, answer, Math.min(certified, lookup.asOf()));
                 recordOf(bank).countIfFirst(id, answer);
+                recordOf(bank).showed(id);
             }
         }
 

@@ -257,7 +257,6 @@ class TrueAnswersTest {
                     await(writer.submit(transfer, null, ofMillis(1))).status());
             slow.end();
             consortium.runFor(pause);
-            await(writer.lookup(transfer.id(), 0));
 
             assertFalse(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
             assertTrue(await(writer.submit(transfer, null, ofSeconds(1))).replayed());

@@ -1,0 +1,20 @@
+# `replayed: false` came after a lookup had given the outcome
+
+**Found by** a model-run check of a record of requests.
+
+**How it showed.** With one gateway and no fault: a write timed out, a lookup or a receipt said `applied`, and a resend said `replayed: false`. A caller that booked on the lookup was told that the payment was new.
+
+**Cause.** Only writes took an outcome off the list of those that nobody had been told. A spare's reads never reached the writer at all.
+
+**Fix.** Each gateway notes what its lookups, receipts and feed have shown, in `Shown`. Statements and holds read the feed. A resend is called new only if the writer has not shown the outcome,
+and each spare has said since the resend that it has shown nothing at that height or above. A call that came before its batch was signed is still new, since nobody could have had its outcome then.
+
+**Test.** `FirstAnswersTest`. The simulator now also fails any `replayed: false` for a call that came after a lookup gave the outcome.
+
+**Cost.** A round trip to the spare, beside the look that such a resend made already. The feed, and any read at a spare, counts for all lower heights too.
+So at a bank that follows its feed, a transfer whose first attempt timed out mostly gets no `replayed: false`.
+
+**Failed attempt.** The promise was first reworded to leave lookups out.
+
+**What a gateway cannot know.** A caller may learn an outcome from the payee, from a node, or from a gateway that has never reached the writer. The writer sees the same as for a caller who has learnt nothing, to whom 2.0.0 promises
+`replayed: false`. No design serves both.

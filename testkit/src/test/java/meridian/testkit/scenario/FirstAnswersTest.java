@@ -1,0 +1,119 @@
+package meridian.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.Status;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.vote.Commit;
+import meridian.testkit.invariant.Placement;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+
+/// A resend is told that its outcome is new only if no read at any of the bank's gateways has shown it.
+class FirstAnswersTest {
+    private final Consortium consortium = Simulation.withSeed(104).standbys(1).start();
+    private final SimBank bank = consortium.bank(0);
+    private final SimGateway writer = bank.gateway();
+
+    @Test
+    void aReadAtTheOnlyGatewayIsTheFirstAnswer() {
+        requireReplaysAfterReads(writer, writer);
+    }
+
+    @Test
+    void aReadAtEitherGatewayIsTheFirstAnswer() {
+        List<SimGateway> both = List.of(writer, bank.addSpare());
+        consortium.runFor(ofSeconds(2));
+        for (SimGateway reader : both) both.forEach(payer -> requireReplaysAfterReads(reader, payer));
+    }
+
+    @Test
+    void aLookupOfAnotherIdLeavesTheOutcomeNew() {
+        Operation late = paidAfterItsTimeout();
+        await(writer.lookup(paidAfterItsTimeout().id(), 0));
+
+        assertFalse(resend(writer, late).replayed());
+    }
+
+    @Test
+    void aLookupOfAnEarlyOutcomeMakesAResendAReplayButNotTheCallThatPaid() {
+        var commits = consortium
+                .network()
+                .hold(sent -> sent.message().statements().stream()
+                        .anyMatch(signed -> signed.statement() instanceof Commit));
+        Operation waiting = transfer();
+        Operation late = transfer();
+        var original = writer.submit(waiting, null, Await.COMMIT, ofSeconds(5));
+        var _ = writer.submit(late, null, ofMillis(1));
+        // Only a caller that waits for an early certificate has it fetched.
+        assertTrue(resend(writer, transfer()).basis().isEarly());
+        for (Operation each : List.of(waiting, late))
+            assertTrue(await(writer.core().known(each.id(), ofSeconds(1))).orElseThrow().isApplied());
+
+        assertTrue(resend(writer, late).replayed());
+        commits.end();
+        assertFalse(await(original).replayed());
+    }
+
+    private void requireReplaysAfterReads(SimGateway reader, SimGateway payer) {
+        assertFalse(resend(payer, paidAfterItsTimeout()).replayed(), "with no read");
+
+        Operation late = paidAfterItsTimeout();
+        await(reader.lookup(late.id(), 0));
+        assertTrue(resend(payer, late).replayed(), "after a lookup");
+
+        late = paidAfterItsTimeout();
+        await(reader.receipt(late.id()));
+        assertTrue(resend(payer, late).replayed(), "after a receipt");
+
+        late = paidAfterItsTimeout();
+        await(reader.core().receiptAt(placeOf(late).height(), placeOf(late).index(), ofSeconds(5)));
+        assertTrue(resend(payer, late).replayed(), "after a receipt by its place");
+
+        late = paidAfterItsTimeout();
+        await(reader.feed(placeOf(late).height()));
+        assertTrue(resend(payer, late).replayed(), "after the feed");
+    }
+
+    private Placement placeOf(Operation paid) {
+        return requireNonNull(consortium.checker().banks().placementOf(bank.index(), paid.id()));
+    }
+
+    private Operation paidAfterItsTimeout() {
+        Operation late = transfer();
+        var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
+        assertEquals(Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
+        slow.end();
+        consortium.runFor(ofSeconds(2));
+        return late;
+    }
+
+    private Answer resend(SimGateway gateway, Operation operation) {
+        Answer answer = await(gateway.submit(operation, null, ofSeconds(5)));
+        assertTrue(answer.isApplied());
+        return answer;
+    }
+
+    private Operation transfer() {
+        return new Operation.Transfer(
+                bank.newId(), bank.account(0).id(), bank.account(1).id(), 1);
+    }
+
+    private <T> T await(CompletableFuture<T> call) {
+        consortium.await("an answer", call::isDone);
+        return call.join();
+    }
+}
