@@ -20,7 +20,7 @@ export interface GatewayOptions {
   /** The bank that the token acts for. Another bank's receipt for the same id is refused. */
   bank: string;
   genesis: Genesis;
-  /** How long the gateway may wait for a certificate. */
+  /** For a whole call, 10,000 unless given. A gateway that has not answered a second later is given up. */
   timeoutMs?: number;
   /** The `height` of an earlier client, so that reads never go back across a restart. */
   minHeight?: bigint;
@@ -114,8 +114,11 @@ const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_
 
 const higher = (one: bigint, other: bigint) => (one > other ? one : other);
 
-/** Time for the gateway to fetch receipts and answer, after its own timeout. */
-const GRACE_MS = 10_000;
+/** For the gateway's answer to arrive, once its own time for the call has passed. */
+const GRACE_MS = 1000;
+
+/** `fetch` itself gives up after 300 s. */
+const LONGEST_WAIT_MS = 290_000;
 
 /** One bank's gateway, whose every receipt and balance is checked against the genesis. A false one throws `Unproven`. */
 export class Gateway {
@@ -143,11 +146,12 @@ export class Gateway {
   /** Sends transfers, which apply in order, and returns an outcome for each, proven by the COMMIT certificate. */
   async pay(transfers: readonly Transfer[]): Promise<(ProvenReceipt | Uncertified)[]> {
     const ids = transfers.map(({ id }) => `${id}`);
-    const answer = await this.#call("POST", "transfers", this.#knowing({ receipts: "true" }), transfers, ids);
+    const until = this.#deadline();
+    const answer = await this.#call(until, "POST", "transfers", this.#knowing({ receipts: "true" }), transfers, ids);
     const answers = shaped(z.array(z.unknown()).length(transfers.length), answer);
     const outcomes = [];
     for (const [position, transfer] of transfers.entries()) {
-      const outcome = await this.#outcome(transfer.id, answers[position]);
+      const outcome = await this.#outcome(until, transfer.id, answers[position]);
       check(!("file" in outcome) || settles(outcome, transfer), `the receipt of ${transfer.id} has other terms`);
       outcomes.push(outcome);
     }
@@ -157,7 +161,7 @@ export class Gateway {
   /** The same without receipts, so that it need not wait for the COMMIT certificate. It takes the gateway's word. */
   async send(transfers: readonly Transfer[], wait: "first" | "commit" = "first"): Promise<(Told | Uncertified)[]> {
     const ids = transfers.map(({ id }) => `${id}`);
-    const answer = await this.#call("POST", "transfers", { await: wait }, transfers, ids);
+    const answer = await this.#call(this.#deadline(), "POST", "transfers", { await: wait }, transfers, ids);
     const outcomes = shaped(z.array(z.union([uncertifiedSchema, toldSchema])).length(ids.length), answer);
     for (const [position, outcome] of outcomes.entries()) {
       if ("certificate" in outcome) {
@@ -171,9 +175,10 @@ export class Gateway {
   /** Returns the id's earlier outcome, or a certified `cancelled`. */
   async cancel(id: string): Promise<ProvenReceipt | Uncertified> {
     const path = `transfers/${encodeURIComponent(id)}/cancel`;
+    const until = this.#deadline();
     return this.#ofAllAttempts(
       id,
-      await this.#outcome(id, await this.#call("POST", path, this.#knowing({ receipts: "true" }))),
+      await this.#outcome(until, id, await this.#call(until, "POST", path, this.#knowing({ receipts: "true" }))),
     );
   }
 
@@ -181,9 +186,13 @@ export class Gateway {
    * An id with no outcome throws the `GatewayError` `unknown_id`, or `pending` if it is open at the gateway. Only
    * `cancel` proves that it will never pay.
    */
-  async receipt(id: string): Promise<ProvenReceipt> {
+  receipt(id: string): Promise<ProvenReceipt> {
+    return this.#receipt(this.#deadline(), id);
+  }
+
+  async #receipt(until: number, id: string): Promise<ProvenReceipt> {
     const path = `transfers/${encodeURIComponent(id)}/receipt`;
-    const answer = await this.#call("GET", path, this.#knowing(this.#atFloor()));
+    const answer = await this.#call(until, "GET", path, this.#knowing(this.#atFloor()));
     if (uncertifiedSchema.safeParse(answer).data?.status === "pending")
       throw new GatewayError("pending", `${id} has no outcome yet`);
     return this.#proven(id, answer);
@@ -193,7 +202,7 @@ export class Gateway {
   async balance(account: string): Promise<Balance & { file: string }> {
     const floor = this.#ownFloor();
     const query = this.#knowing({ proof: "true", ...this.#atFloor() });
-    const answer = await this.#call("GET", `accounts/${encodeURIComponent(account)}`, query);
+    const answer = await this.#call(this.#deadline(), "GET", `accounts/${encodeURIComponent(account)}`, query);
     const { proof } = shaped(z.object({ proof: z.unknown() }), answer);
     const balance = verifyBalance(proof, this.#options.genesis, this.#epochs);
     check(balance.account === plainAccount(account), `the proof is for ${balance.account}`);
@@ -204,27 +213,28 @@ export class Gateway {
   /** A hold that this bank placed, or that `payerBank` placed in its favour. Money moved only if it is `posted`. */
   async hold(id: string, payerBank = this.#options.bank): Promise<Hold> {
     const query = { payer_bank: payerBank, ...this.#atFloor() };
-    const found = shaped(holdSchema, await this.#call("GET", `holds/${encodeURIComponent(id)}`, query));
+    const until = this.#deadline();
+    const found = shaped(holdSchema, await this.#call(until, "GET", `holds/${encodeURIComponent(id)}`, query));
     const { state, ended } = found;
-    const placed = await this.#receiptAt(found.placed);
+    const placed = await this.#receiptAt(until, found.placed);
     const isHold = placed.kind === "hold" && placed.status === "applied";
     check(isHold && placed.id === id.toLowerCase() && placed.bank === payerBank, `the receipt does not place ${id}`);
     if (state === "open" || state === "expired") return { state, placed };
     check(ended, `nothing shows that ${id} was ${state}`);
-    const decided = await this.#receiptAt(ended);
+    const decided = await this.#receiptAt(until, ended);
     check(decides(decided, placed, state), `the receipt does not show that ${id} was ${state}`);
     return { state, placed, decided };
   }
 
-  async #receiptAt({ height, index }: Position): Promise<ProvenReceipt> {
-    const json = await this.#call("GET", `feed/${height}/${index}/receipt`, this.#knowing(this.#atFloor()));
+  async #receiptAt(until: number, { height, index }: Position): Promise<ProvenReceipt> {
+    const json = await this.#call(until, "GET", `feed/${height}/${index}/receipt`, this.#knowing(this.#atFloor()));
     return this.#accept(verifyReceipt(json, this.#options.genesis, this.#epochs), json);
   }
 
-  async #outcome(id: string, answer: unknown): Promise<ProvenReceipt | Uncertified> {
+  async #outcome(until: number, id: string, answer: unknown): Promise<ProvenReceipt | Uncertified> {
     const outcome = shaped(outcomeSchema, answer);
     if (!("receipt" in outcome)) return outcome;
-    return outcome.receipt === null ? this.receipt(id) : this.#proven(id, outcome.receipt);
+    return outcome.receipt === null ? this.#receipt(until, id) : this.#proven(id, outcome.receipt);
   }
 
   #ofAllAttempts<T extends ProvenReceipt | Told>(id: string, outcome: T | Uncertified): T | Uncertified {
@@ -277,12 +287,24 @@ export class Gateway {
     return { ...query, known_epoch: `${this.#epochs.epoch}` };
   }
 
+  /** Every request of a call ends by the same time. */
+  #deadline(): number {
+    return performance.now() + (this.#options.timeoutMs ?? 10_000);
+  }
+
   /** `paying` are the ids that the call may pay. */
-  async #call(method: string, path: string, query: Query, body?: unknown, paying: string[] = []): Promise<unknown> {
+  async #call(
+    until: number,
+    method: string,
+    path: string,
+    query: Query,
+    body?: unknown,
+    paying: string[] = [],
+  ): Promise<unknown> {
     const reply = await this.#addresses.call(
       async (url, signal) => {
         for (const id of paying) this.#attempts.begin(id);
-        const got = await this.#fetch(`${url}/v1/${path}`, method, query, body, signal);
+        const got = await this.#fetch(until, `${url}/v1/${path}`, method, query, body, signal);
         for (const id of unsentAmong(paying, got)) this.#attempts.refused(id);
         return got;
       },
@@ -298,8 +320,16 @@ export class Gateway {
     return answer;
   }
 
-  async #fetch(url: string, method: string, query: Query, body: unknown, unwanted: AbortSignal): Promise<Reply> {
-    const { token, timeoutMs = 10_000 } = this.#options;
+  async #fetch(
+    until: number,
+    url: string,
+    method: string,
+    query: Query,
+    body: unknown,
+    unwanted: AbortSignal,
+  ): Promise<Reply> {
+    const { token } = this.#options;
+    const timeoutMs = Math.min(Math.max(0, Math.ceil(until - performance.now())), LONGEST_WAIT_MS);
     // The timer of `AbortSignal.timeout` is lost at a garbage collection if only `AbortSignal.any` refers to it.
     const over = new AbortController();
     const timer = setTimeout(

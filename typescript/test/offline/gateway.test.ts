@@ -161,10 +161,27 @@ test("a call at a frozen gateway ends by a timer that the client itself holds", 
   t.mock.timers.enable({ apis: ["setTimeout"] });
 
   const call = gateway.send([transfer]);
-  t.mock.timers.tick(11_000);
+  t.mock.timers.tick(2000);
 
   assert.equal(signals[0]?.aborted, true);
   await assert.rejects(call, { name: "TimeoutError" });
+});
+
+test("the requests of one call share its timeout", async (t) => {
+  const gateway = gatewaySaying(t, [], { timeoutMs: 5000 });
+  const answers = [applied("null"), vector("valid/transfer.json")];
+  const allowed: (string | null)[] = [];
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(globalThis, "fetch", async (url: string) => {
+    allowed.push(new URL(url).searchParams.get("timeout_ms"));
+    now += 3000;
+    return new Response(answers.shift());
+  });
+
+  await gateway.pay([transfer]);
+
+  assert.deepEqual(allowed, ["5000", "2000"]);
 });
 
 test("a stale read is taken only if the other gateway has no better", async (t) => {

@@ -314,7 +314,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private CompletableFuture<Long> toldElsewhere(long deadlineNanos) {
         return isStillWriter(deadlineNanos)
-                .thenCombine(guests.highestShown(deadlineNanos), (isWriter, shown) -> isWriter ? shown : Long.MAX_VALUE);
+                .thenCombine(
+                        guests.highestShown(deadlineNanos), (isWriter, shown) -> isWriter ? shown : Long.MAX_VALUE);
     }
 
     private CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {

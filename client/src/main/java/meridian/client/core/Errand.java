@@ -20,7 +20,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// The messages on a [Line]: the two calls that only the writer can answer, its one question, and the answers.
+/// The messages on a [Line]: the calls that only the writer can answer, its one question, and the answers.
 sealed interface Errand extends Writable {
     int MAX_REASON_BYTES = 64;
 
@@ -30,7 +30,15 @@ sealed interface Errand extends Writable {
             .with(3, Find.class, in -> new Find(in.u64(), in.u64(), readId(in), in.u64()))
             .with(4, Found.class, in -> new Found(in.u64(), in.optional(Errand::readLookup)))
             .with(5, AskShown.class, in -> new AskShown(in.u64()))
-            .with(6, ShownThrough.class, in -> new ShownThrough(in.u64(), in.u64()));
+            .with(6, ShownThrough.class, in -> new ShownThrough(in.u64(), in.u64()))
+            .with(
+                    7,
+                    FindUsed.class,
+                    in -> new FindUsed(in.u64(), in.u64(), in.list(Gateway.MAX_SUBMISSION, Errand::readId), in.u64()))
+            .with(
+                    8,
+                    Used.class,
+                    in -> new Used(in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Gateway.MAX_SUBMISSION)))));
 
     /// The asker's, which the answer repeats.
     long number();
@@ -116,6 +124,23 @@ sealed interface Errand extends Writable {
             if (lookup.answer() != null) writeAnswer(out, lookup.answer());
             Kind kind = lookup.kind();
             out.optional(kind == null ? null : o -> o.u8(kind.ordinal())).u64(lookup.asOf());
+        }
+    }
+
+    record FindUsed(long number, long timeoutNanos, List<UUID> ids, long minHeight) implements Errand {
+        @Override
+        public void write(Writer out) {
+            List<Writable> each =
+                    ids.stream().<Writable>map(id -> to -> writeId(to, id)).toList();
+            out.u64(number).u64(timeoutNanos).list(each).u64(minHeight);
+        }
+    }
+
+    /// Its positions are null if nothing could be proven.
+    record Used(long number, @Nullable BitSet positions) implements Errand {
+        @Override
+        public void write(Writer out) {
+            out.u64(number).optional(positions == null ? null : to -> to.bytes(positions.toByteArray()));
         }
     }
 

@@ -25,7 +25,8 @@ final class FirstAnswers {
 
     private final Loop loop;
     private final Callers callers;
-    private LongFunction<CompletableFuture<Long>> toldElsewhere = _ -> CompletableFuture.completedFuture(Long.MAX_VALUE);
+    private LongFunction<CompletableFuture<Long>> toldElsewhere =
+            _ -> CompletableFuture.completedFuture(Long.MAX_VALUE);
     private List<Due> gathered = new ArrayList<>();
     private long life;
 

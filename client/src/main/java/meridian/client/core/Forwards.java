@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import meridian.client.Answer;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Forwards {
     private static final int MAX_LOOKUPS = 65_536;
 
-    private record Wanted(UUID id, long deadlineNanos, CompletableFuture<@Nullable Lookup> future) {}
+    private record Wanted(long deadlineNanos, CompletableFuture<@Nullable Errand> future) {}
 
     /// @param isRepeat an earlier life or writer has had it, which this writer may know nothing of
     private record Sent(Submission submission, boolean isRepeat) {}
@@ -69,14 +71,25 @@ final class Forwards {
 
     /// Completes with null if it must be tried again.
     CompletableFuture<@Nullable Lookup> lookUp(UUID id, long minHeight, long deadlineNanos) {
-        var wanted = new Wanted(id, deadlineNanos, new CompletableFuture<>());
+        return ask(deadlineNanos, number -> new Errand.Find(number, leftUntil(deadlineNanos), id, minHeight))
+                .thenApply(reply -> reply instanceof Errand.Found found ? remembered(id, found.lookup()) : null);
+    }
+
+    /// Likewise.
+    CompletableFuture<@Nullable BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
+        return ask(deadlineNanos, number -> new Errand.FindUsed(number, leftUntil(deadlineNanos), ids, minHeight))
+                .thenApply(reply -> reply instanceof Errand.Used used ? used.positions() : null);
+    }
+
+    private CompletableFuture<@Nullable Errand> ask(long deadlineNanos, LongFunction<Errand> question) {
+        var wanted = new Wanted(deadlineNanos, new CompletableFuture<>());
         if (lookups.size() >= MAX_LOOKUPS || (line != null && !line.hasRoom())) {
             wanted.future.complete(null);
             return wanted.future;
         }
         long number = nextNumber++;
         lookups.put(number, wanted);
-        if (line != null) line.send(Errand.encode(new Errand.Find(number, leftUntil(deadlineNanos), id, minHeight)));
+        if (line != null) line.send(Errand.encode(question.apply(number)));
         return wanted.future;
     }
 
@@ -87,14 +100,15 @@ final class Forwards {
             switch (Errand.decodeIfSound(message)) {
                 case null -> {}
                 case Errand.Submitted submitted -> answer(submitted);
-                case Errand.Found(long number, var lookup) -> {
-                    if (lookup != null) floor.returned(lookup.asOf());
-                    Wanted wanted = lookups.remove(number);
-                    if (wanted != null) found(wanted, lookup);
+                case Errand.Found found -> {
+                    if (found.lookup() != null) floor.returned(found.lookup().asOf());
+                    replied(found);
                 }
+                case Errand.Used used -> replied(used);
                 case Errand.AskShown(long number) ->
-                    current.send(Errand.encode(new Errand.ShownThrough(number, callers.shown().highest())));
-                case Errand.Submit _, Errand.Find _, Errand.ShownThrough _ -> {}
+                    current.send(Errand.encode(
+                            new Errand.ShownThrough(number, callers.shown().highest())));
+                case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.ShownThrough _ -> {}
             }
         }
         sendMore();
@@ -136,10 +150,15 @@ final class Forwards {
         }
     }
 
-    private void found(Wanted wanted, @Nullable Lookup lookup) {
+    private void replied(Errand reply) {
+        Wanted wanted = lookups.remove(reply.number());
+        if (wanted != null) wanted.future.complete(reply);
+    }
+
+    private @Nullable Lookup remembered(UUID id, @Nullable Lookup lookup) {
         Answer answer = lookup == null ? null : lookup.answer();
-        if (answer != null && answer.status().isCertified()) forwarded.add(wanted.id, answer);
-        wanted.future.complete(lookup);
+        if (answer != null && answer.status().isCertified()) forwarded.add(id, answer);
+        return lookup;
     }
 
     private void answer(Errand.Submitted submitted) {

@@ -210,8 +210,8 @@ public final class Gateway implements Receiver {
                                 Optional.ofNullable(engine.reads.find(id).answer()))));
     }
 
-    /// The positions of those ids that the bank has used, for the price of one lookup. It covers every certified id,
-    /// but an open one only at the writer. They take one turn of the loop, so give a few thousand at most.
+    /// The positions of those ids that the bank has used, for the price of one lookup. It covers open ids too, so a
+    /// spare asks its writer. They take one turn of the loop, so give a few thousand at most.
     public CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, Duration timeout) {
         return read(minHeight, timeout, (floor, deadline) -> engine.reads.usedAmong(ids, floor, deadline));
     }

@@ -1,12 +1,12 @@
 package meridian.client.core;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import meridian.client.Reasons;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -131,8 +131,12 @@ final class Guests {
                     var _ = reads.lookup(find.id(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
                             .whenComplete((lookup, _) -> answer(new Errand.Found(find.number(), lookup)));
                 }
+                case Errand.FindUsed find -> {
+                    var _ = reads.usedAmong(find.ids(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
+                            .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
+                }
                 case Errand.ShownThrough(long question, long height) -> shown(question, height);
-                case Errand.Submitted _, Errand.Found _, Errand.AskShown _ -> {}
+                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _ -> {}
             }
         }
 

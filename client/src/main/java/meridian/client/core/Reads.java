@@ -25,6 +25,7 @@ import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.FeedSection;
+import org.jspecify.annotations.Nullable;
 
 /// Proven reads that never go backwards. Each holds at or above the [Floor] that it began with, which comes here as
 /// `minHeight`.
@@ -125,9 +126,7 @@ final class Reads {
         Lookup known = find(id);
         if (isCertified(known) && known.asOf() >= minHeight) return completedFuture(known);
         if (known.answer() == null && tenure.seeksWriter() && !tenure.isOpening()) {
-            return spare.lookUp(id, floor(minHeight), deadlineNanos)
-                    .thenCompose(found ->
-                            found != null ? completedFuture(found) : later("the bank's writer did not answer"));
+            return spare.lookUp(id, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
         }
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Lookup found = find(id);
@@ -166,8 +165,15 @@ final class Reads {
         });
     }
 
-    /// The positions of the ids that are known here, once that covers every batch up to the bank's head.
+    /// The positions of the ids that the writer knows, once that covers every batch up to the bank's head.
     CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
+        Supplier<CompletableFuture<BitSet>> attempt = () -> usedAmongOnce(ids, minHeight, deadlineNanos);
+        return retrying(deadlineNanos, () -> ifOpen(attempt), attempt);
+    }
+
+    private CompletableFuture<BitSet> usedAmongOnce(List<UUID> ids, long minHeight, long deadlineNanos) {
+        if (tenure.seeksWriter())
+            return spare.usedAmong(ids, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Supplier<CompletableFuture<BitSet>> attempt =
                     () -> usedAmong(ids, head.proof.state().head());
@@ -231,6 +237,10 @@ final class Reads {
 
     private long floor(long minHeight) {
         return Math.max(minHeight, certificates.height());
+    }
+
+    private static <T> CompletableFuture<T> fromWriter(@Nullable T found) {
+        return found != null ? completedFuture(found) : later("the bank's writer did not answer");
     }
 
     private static <T> CompletableFuture<T> later(String why) {

@@ -1,6 +1,7 @@
 package meridian.client.core;
 
 import static java.util.Comparator.reverseOrder;
+
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -99,7 +100,9 @@ final class Refusals {
     }
 
     private boolean isWordEnough() {
-        return !fitness.hasQuorum() && !callers.untold().hasTwin() && !environment.settings().spare();
+        return !fitness.hasQuorum()
+                && !callers.untold().hasTwin()
+                && !environment.settings().spare();
     }
 
     private int needed() {
@@ -113,7 +116,11 @@ final class Refusals {
     }
 
     private static long lastAnsweredBy(int members, Map<String, Long> polls) {
-        return polls.values().stream().sorted(reverseOrder()).skip(members - 1L).findFirst().orElse(0L);
+        return polls.values().stream()
+                .sorted(reverseOrder())
+                .skip(members - 1L)
+                .findFirst()
+                .orElse(0L);
     }
 
     /// In order, so that a spare hears of an earlier copy before a later one is refused.

@@ -1,7 +1,9 @@
 package meridian.client.core;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,12 @@ final class Spare {
     CompletableFuture<@Nullable Lookup> lookUp(UUID id, long minHeight, long deadlineNanos) {
         startWatching();
         return forwards.lookUp(id, minHeight, deadlineNanos);
+    }
+
+    /// Likewise.
+    CompletableFuture<@Nullable BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
+        startWatching();
+        return forwards.usedAmong(ids, minHeight, deadlineNanos);
     }
 
     /// The tenure's state has changed, or more of the chain is known.

@@ -40,7 +40,14 @@ final class Writes {
     private Turns turns = new Turns();
     private boolean isReleasePlanned;
 
-    Writes(Environment environment, Tenure tenure, Nodes nodes, Certificates certificates, Floor floor, Fitness fitness, Consumer<Submission> forward) {
+    Writes(
+            Environment environment,
+            Tenure tenure,
+            Nodes nodes,
+            Certificates certificates,
+            Floor floor,
+            Fitness fitness,
+            Consumer<Submission> forward) {
         this.nodes = nodes;
         this.forward = forward;
         this.environment = environment;

@@ -1,10 +1,10 @@
 package meridian.protocol.message;
 
-import meridian.protocol.crypto.Hash;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.EpochChain;

@@ -280,7 +280,8 @@ final class EpochService {
         Commit executed = standing.commit();
         if (executed.epoch() == seat.epoch() && executed.endsEpoch())
             feed.reach().executed(seat.epoch() + 1, executed.height(), standing.banks());
-        else if (executed.height() >= signableBefore) feed.reach().executed(seat.epoch(), executed.height(), standing.banks());
+        else if (executed.height() >= signableBefore)
+            feed.reach().executed(seat.epoch(), executed.height(), standing.banks());
     }
 
     private void gathered(Certificate<Commit> certificate) {

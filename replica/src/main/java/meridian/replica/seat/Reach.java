@@ -1,9 +1,9 @@
 package meridian.replica.seat;
 
-import meridian.protocol.proof.BankState;
 import java.util.List;
 import java.util.function.LongSupplier;
 import meridian.protocol.message.ClientMessage.Polled;
+import meridian.protocol.proof.BankState;
 import org.jspecify.annotations.Nullable;
 
 /// What a member tells a gateway's poll: a height at or above every certificate that it has signed for. It must be
@@ -41,6 +41,7 @@ final class Reach {
         if (executedHeight < 0) return null;
         long early = outcomeEpoch == epoch ? Math.min(outcomeHeight, backedHeight.getAsLong()) : 0;
         BankState state = bank < banks.size() ? banks.get(bank) : BankState.NEW;
-        return new Polled(poll, epoch, Math.max(executedHeight, early), state.head().opening());
+        return new Polled(
+                poll, epoch, Math.max(executedHeight, early), state.head().opening());
     }
 }

@@ -189,7 +189,9 @@ class EarlyAnswersTest {
         Interference dropped = consortium
                 .network()
                 .alter(envelope -> List.of(
-                        envelope.message() instanceof ClientMessage.Polled(long number, long epoch, long height, var opening)
+                        envelope.message()
+                                        instanceof
+                                        ClientMessage.Polled(long number, long epoch, long height, var opening)
                                 ? new ClientMessage.Polled(number, epoch, height + 500, opening)
                                 : envelope.message()));
         var read = gateway.balance(alice.id(), 0);

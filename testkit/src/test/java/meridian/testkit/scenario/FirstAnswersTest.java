@@ -1,8 +1,8 @@
 package meridian.testkit.scenario;
 
-import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -52,8 +52,8 @@ class FirstAnswersTest {
     void aLookupOfAnEarlyOutcomeMakesAResendAReplayButNotTheCallThatPaid() {
         var commits = consortium
                 .network()
-                .hold(sent -> sent.message().statements().stream()
-                        .anyMatch(signed -> signed.statement() instanceof Commit));
+                .hold(sent ->
+                        sent.message().statements().stream().anyMatch(signed -> signed.statement() instanceof Commit));
         Operation waiting = transfer();
         Operation late = transfer();
         var original = writer.submit(waiting, null, Await.COMMIT, ofSeconds(5));
@@ -61,7 +61,9 @@ class FirstAnswersTest {
         // Only a caller that waits for an early certificate has it fetched.
         assertTrue(resend(writer, transfer()).basis().isEarly());
         for (Operation each : List.of(waiting, late))
-            assertTrue(await(writer.core().known(each.id(), ofSeconds(1))).orElseThrow().isApplied());
+            assertTrue(await(writer.core().known(each.id(), ofSeconds(1)))
+                    .orElseThrow()
+                    .isApplied());
 
         assertTrue(resend(writer, late).replayed());
         commits.end();
@@ -95,7 +97,8 @@ class FirstAnswersTest {
     private Operation paidAfterItsTimeout() {
         Operation late = transfer();
         var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
-        assertEquals(Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
+        assertEquals(
+                Status.PENDING, await(writer.submit(late, null, ofMillis(1))).status());
         slow.end();
         consortium.runFor(ofSeconds(2));
         return late;

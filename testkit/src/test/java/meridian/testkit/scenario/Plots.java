@@ -1,7 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.simulation.network.Interference;
-import meridian.protocol.message.ConsensusMessage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
@@ -16,6 +14,7 @@ import java.util.function.Predicate;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Doubt;
@@ -27,6 +26,7 @@ import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.network.Envelope;
+import meridian.testkit.simulation.network.Interference;
 
 /// Steps that many scenarios share.
 final class Plots {

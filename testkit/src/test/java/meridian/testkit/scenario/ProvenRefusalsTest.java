@@ -1,19 +1,19 @@
 package meridian.testkit.scenario;
 
-import java.util.concurrent.atomic.AtomicReference;
-import meridian.testkit.KnownBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.Answer;
 import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
@@ -75,12 +75,15 @@ class ProvenRefusalsTest {
         SimNode liar = consortium.voters().get(0);
         SimNode cutOff = consortium.voters().get(1);
         var lastTruth = new AtomicReference<ClientMessage.Polled>();
-        consortium.network().drop(sent -> sent.isFrom(cutOff) ? !sent.isTo(writer) : sent.isTo(cutOff) && !sent.isFrom(writer));
+        consortium
+                .network()
+                .drop(sent -> sent.isFrom(cutOff) ? !sent.isTo(writer) : sent.isTo(cutOff) && !sent.isFrom(writer));
         consortium.network().alter(sent -> {
             if (!sent.isTo(writer) || sent.isFrom(cutOff)) return List.of(sent.message());
             if (!sent.isFrom(liar) || !(sent.message() instanceof ClientMessage.Polled told)) return List.of();
             lastTruth.compareAndSet(null, told);
-            return List.of(new ClientMessage.Polled(told.number(), told.epoch(), 0, lastTruth.get().opening()));
+            return List.of(new ClientMessage.Polled(
+                    told.number(), told.epoch(), 0, lastTruth.get().opening()));
         });
         consortium.runFor(ofSeconds(3));
 
