@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.Answer;
 import meridian.client.ClientSettings;
 import meridian.client.Reasons;
@@ -74,16 +74,16 @@ class ProvenRefusalsTest {
     void aWriterThatIsCutOffWithALiarKnowsNoFate() {
         SimNode liar = consortium.voters().get(0);
         SimNode cutOff = consortium.voters().get(1);
-        var lastTruth = new AtomicReference<ClientMessage.Polled>();
+        var truths = new ArrayList<ClientMessage.Polled>();
         consortium
                 .network()
                 .drop(sent -> sent.isFrom(cutOff) ? !sent.isTo(writer) : sent.isTo(cutOff) && !sent.isFrom(writer));
         consortium.network().alter(sent -> {
             if (!sent.isTo(writer) || sent.isFrom(cutOff)) return List.of(sent.message());
             if (!sent.isFrom(liar) || !(sent.message() instanceof ClientMessage.Polled told)) return List.of();
-            lastTruth.compareAndSet(null, told);
+            truths.add(told);
             return List.of(new ClientMessage.Polled(
-                    told.number(), told.epoch(), 0, lastTruth.get().opening()));
+                    told.number(), told.epoch(), 0, truths.getFirst().opening()));
         });
         consortium.runFor(ofSeconds(3));
 
