@@ -20,4 +20,4 @@ A flood of connections without a token can still delay a new connection that has
 
 A flood could also drive such a connection out of the lobby before it had spoken. The address with the most seats now makes room, so that takes a flood from its own address. `SharesTest` shows it.
 
-**An independent check** found the argument on floods sound only for one shared listener. One for each bank would do better.
+**An independent check** found the argument on floods sound only for one shared listener. [The whole argument](bug-flood-drives-out-a-newcomer.md) covers one for each bank too.

@@ -32,6 +32,9 @@ public final class Reasons {
     /// Conflict: another transfer of the same linked group has an id that was used before.
     public static final String LINKED_ID_REUSED = "linked_id_reused";
 
+    /// Invalid: a linked group has one new id twice.
+    public static final String LINKED_INVALID = "linked_invalid";
+
     /// Only a problem of a gateway's status: its loop has not run for seconds.
     public static final String STALLED = "stalled";
 

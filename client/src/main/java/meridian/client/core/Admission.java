@@ -113,6 +113,8 @@ final class Admission {
             admitNew(count, bytes);
         } else if (denial != null || submission.hasOpenAnswer()) {
             unknown.forEach(this::leavePending);
+        } else if (!isDecided && undecided == null) {
+            unknown.forEach(member -> submission.answer(member, Status.INVALID, Reasons.LINKED_INVALID));
         } else if (isDecided || undecided == null) {
             unknown.forEach(member -> submission.answer(member, Status.CONFLICT, Reasons.LINKED_ID_REUSED));
         } else {

@@ -43,16 +43,23 @@ final class Exchange {
 
     void chargeOverhead() {
         charge(OVERHEAD_BYTES);
-        take(Math.max(0, request.headBytes() - OVERHEAD_BYTES));
+        take(bytesOfLongHead());
+    }
+
+    private long bytesOfLongHead() {
+        return Math.max(0, request.headBytes() - OVERHEAD_BYTES);
     }
 
     /// Charges for a body of this length before it comes, which refuses early.
     void makeRoom(long length) {
         if (length <= room) return;
-        if (length > maxBodyBytes) {
-            throw new HttpError(413, "request_too_large", "a body may have at most " + maxBodyBytes + " bytes");
+        // More would be refused as an overload however often it was sent.
+        long fitting = (party.bytes().most() - bytesOfLongHead()) / request.weight() - OVERHEAD_BYTES;
+        int most = Math.clamp(fitting, 0, maxBodyBytes);
+        if (length > most) {
+            throw new HttpError(413, "request_too_large", "a body may have at most " + most + " bytes");
         }
-        int wanted = Math.clamp(2L * room, (int) length, maxBodyBytes);
+        int wanted = Math.clamp(2L * room, (int) length, most);
         charge(wanted - room);
         room = wanted;
     }

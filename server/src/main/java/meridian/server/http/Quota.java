@@ -7,11 +7,18 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Quota {
     private final long own;
     private final AtomicLong common;
+    private final long most;
     private long held;
 
     Quota(long own, AtomicLong common) {
         this.own = own;
         this.common = common;
+        most = own + common.get();
+    }
+
+    /// What it could hold if no other party held any.
+    long most() {
+        return most;
     }
 
     synchronized boolean tryTake(long amount) {

@@ -42,6 +42,10 @@ class SharesTest {
         var routes = new Routes(Map.of(Token.of("good"), "B01", Token.of("greedy"), "B02"));
         routes.get("/health", Handler.immediate(_ -> Response.text(200, "text/plain", "")));
         routes.add("POST", "/pay", _ -> Handler.immediate(_ -> Response.text(200, "text/plain", "")));
+        routes.add("POST", "/heavy", head -> {
+            head.weigh(2);
+            return Handler.immediate(_ -> Response.text(200, "text/plain", ""));
+        });
         routes.add("POST", "/expand", _ -> request -> {
             request.chargeFor(BODY_BYTES);
             pagesMade.incrementAndGet();
@@ -90,6 +94,15 @@ class SharesTest {
 
         assertEquals(429, pay("greedy", 100));
         assertEquals(200, pay("good", BODY_BYTES));
+    }
+
+    @Test
+    void aRequestThatCouldNeverFitItsShareIsTooLargeAndNotToBeSentAgain() throws Exception {
+        serve(BODY_BYTES, LONG, LONG, Long.MAX_VALUE);
+        int most = BODY_BYTES - Exchange.OVERHEAD_BYTES / 2;
+
+        assertEquals(413, status(send(head("POST /heavy", "good", most + 1))));
+        assertEquals(200, status(send(head("POST /heavy", "good", most) + "x".repeat(most))));
     }
 
     @Test

@@ -185,6 +185,15 @@ class GatewayWritesTest {
     }
 
     @Test
+    void aLinkedGroupThatRepeatsANewIdIsInvalidAndUsesNoIdUp() {
+        UUID id = bank.newId();
+
+        assertEquals(
+                List.of(Status.INVALID, Status.INVALID), statuses(send(List.of(linked(id, 20), transfer(id, 10)))));
+        assertEquals(Status.APPLIED, send(transfer(id, 10)).status());
+    }
+
+    @Test
     void withoutAQuorumSignedWritesStayPendingAndNewOnesAreRefusedForGood() {
         List<SimNode> down = consortium.voters().subList(0, 2);
         down.forEach(SimNode::kill);

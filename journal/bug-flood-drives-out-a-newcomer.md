@@ -1,0 +1,21 @@
+# A flood without a token can delay or drive out a new connection that has one
+
+**Found by** the drill `greedy-clients`, and by reading. It is open.
+
+**How it showed.** Beside a flood of connections that never finish a request, a new connection waits to be read. If the flood comes from its own address, it can be closed before it has sent its token.
+
+**Cause.** Until a connection has shown a token, it shares a bounded lobby with all others that have not.
+
+**What is cured.** A connection that has shown its token is out of the lobby, and so is safe. One from another address than the flood's is not driven out. One whose request comes with its first bytes is read
+before it can be closed.
+
+**Why the rest cannot be.** Let the flood send, from the newcomer's address, exactly what the newcomer has sent so far, which holds no secret yet. To the server they are then the same. It has files for a bounded
+number S of them, so of N it keeps the newcomer with a chance of S in N at best, and reads it after N/2 others on average. That holds for any rule.
+
+| Other design | Why it does not help |
+|---|---|
+| A listener for each bank | The flood can call that one too. It helps only behind a firewall, which tells callers apart by address, and the lobby does that already |
+| Client certificates | They come a round trip into the handshake, so the flood stops just before that point |
+| No state until the token has come | The kernel holds the socket then, in a queue that is bounded too |
+
+**Test.** `KnownFloodsTest`, marked `@KnownBug`. `SharesTest` has the case of another address.
