@@ -49,9 +49,9 @@ class BehindTest {
         assertTrue(member.replica().isUrgent(peer, Lane.BULK));
 
         starved.end();
-        var deadline = consortium.within(ofSeconds(5));
         awaitCurrent(consortium, ofSeconds(5), List.of(member));
-        deadline.await("it to take batches again", () -> member.replica().wants(gateway, Lane.DATA));
+        // It is current while the last few blocks are still being executed.
+        consortium.within(ofMillis(50)).await("it to take batches again", () -> member.replica().wants(gateway, Lane.DATA));
         assertTrue(member.replica().isUrgent(peer, Lane.VOTES));
     }
 

@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
@@ -183,6 +184,7 @@ class RelayTest {
             late.end();
             consortium.runFor(ofMillis(200));
         }
+        fetchWhatItHasVotedFor(consortium, member);
 
         awaitCurrent(consortium, ofSeconds(2), List.of(member));
         assertEquals(
@@ -238,6 +240,26 @@ class RelayTest {
         cut.end();
         noChunks.end();
         awaitCurrent(consortium, ofSeconds(10), List.of(standby));
+    }
+
+    /// Its request for blocks is answered only after it has voted on later ones, so the answer holds those too.
+    private static void fetchWhatItHasVotedFor(Consortium consortium, SimNode member) {
+        Predicate<Envelope> isRequest = sent -> sent.isFrom(member) && sent.carries(FollowMessage.WantBlocks.class);
+        var requests = new ArrayList<Envelope>();
+        var unanswered = consortium.network().hold(sent -> isRequest.test(sent) && requests.add(sent));
+        var late = consortium.network().hold(sent -> sent.isTo(member) && isOrdering(sent.message()));
+        consortium.await("its request", () -> !requests.isEmpty());
+        late.end();
+        long height = consortium.height();
+        var votes = watch(
+                consortium,
+                Voted.class,
+                sent -> sent.isFrom(member)
+                        && ((Voted) sent.message()).vote().statement().height() > height);
+        consortium.await("its vote", () -> !votes.isEmpty());
+        advance(consortium, 3);
+        unanswered.end();
+        consortium.runFor(ofMillis(200));
     }
 
     private static boolean isOrdering(Message message) {

@@ -80,6 +80,16 @@ class HandoverTest {
     }
 
     @Test
+    void whereSyncsTakeNoTimeTheNextEpochsFirstBlockFollowsAfterThreeTrips() {
+        consortium.nodes().forEach(node -> node.disk().slowSyncs(Duration.ofNanos(8)));
+
+        Duration ended = await(HandoverTest::proposesAnAct).at();
+        Duration proposed = await(HandoverTest::proposesInEpoch2).at();
+
+        assertEquals(3, proposed.minus(ended).dividedBy(TRIP));
+    }
+
+    @Test
     void theNextEpochsFirstBlockGetsAnEarlyCertificateThoughVoidBlocksWereFinalizedAtItsHeight() {
         Duration ended = await(HandoverTest::proposesAnAct).at();
         consortium.runFor(ofMillis(400));

@@ -39,7 +39,6 @@ class ManyEpochsTest {
                 .delay(envelope -> !envelope.message().statements().isEmpty() && dice.nextInt(50) == 0, ofSeconds(3));
 
         while (consortium.committee().epoch() <= EPOCHS) {
-            EpochsTest.restoreAllowances(consortium);
             SimNode victim = consortium.leader();
             victim.pause();
             consortium.await("its seat is filled", () -> !consortium.roster().isSeated(victim.name()));

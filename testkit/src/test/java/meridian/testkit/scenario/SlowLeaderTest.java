@@ -10,10 +10,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.client.Status;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.adversary.Censor;
@@ -199,10 +201,16 @@ class SlowLeaderTest {
     }
 
     private void assertBackToNormalWithinFiveSeconds(List<SimNode> slow) {
+        var deposed = new TreeMap<Long, SimNode>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Nullified ended)
+                deposed.putIfAbsent(ended.vote().statement().view(), consortium.leader());
+        });
         assertTrue(p99OfTheNext(ofSeconds(5).minus(WINDOW.dividedBy(4))).compareTo(ofSeconds(1)) < 0);
         assertAtMost(1.5, p99OfTheNext(WINDOW));
         // A delay that sets in at once looks like silence, which may cost a view change.
         assertTrue(consortium.view() <= 1 + slow.size(), () -> "it is view " + consortium.view());
+        assertTrue(slow.containsAll(deposed.values()), () -> "views ended under " + deposed);
         assertFalse(slow.contains(consortium.leader()));
     }
 

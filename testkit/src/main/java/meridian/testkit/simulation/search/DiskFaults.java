@@ -15,7 +15,7 @@ import meridian.testkit.simulation.disk.Volume;
 
 /// What befalls disks.
 final class DiskFaults {
-    private static final Duration SEVERAL_BLOCKS = Duration.ofMillis(700);
+    static final Duration SEVERAL_BLOCKS = Duration.ofMillis(700);
 
     private DiskFaults() {}
 

@@ -67,7 +67,8 @@ final class LiarsRun {
         Traffic traffic = consortium.startTraffic(isLong || dice.chance(0.4) ? (double) dice.scale(1, 30) : 150);
         var customers = new Customers(consortium, dice.fork());
         customers.start();
-        consortium.runFor(isLong ? dice.millis(3000, 15_000) : dice.millis(200, 600));
+        consortium.runFor(isLong ? dice.millis(3000, 15_000) : dice.millis(500, 1500));
+        requireBoundedMemory();
         Duration longestWait = customers.finish();
         requireBoundedMemory();
         traffic.stop();
@@ -75,6 +76,7 @@ final class LiarsRun {
         Duration due = consortium.now().plus(PROVED_WITHIN);
         exposed.forEach((liar, proposal) -> awaitProof(liar, proposal, due));
         requireNoHonestNodeAccused();
+        requireBoundedMemory();
         return new Counts(Map.of(
                 Measure.LIARS_LONGEST_WAIT_MS,
                 longestWait.toMillis(),

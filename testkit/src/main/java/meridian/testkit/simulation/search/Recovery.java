@@ -19,7 +19,6 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.machine.Machine;
 import meridian.testkit.simulation.network.Interference;
 import meridian.testkit.simulation.network.Weather;
 
@@ -32,9 +31,6 @@ final class Recovery {
 
     private static final Duration CATCH_UP = Duration.ofSeconds(30);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-
-    /// The ledger takes so many fresh voting keys from one node before it makes the node wait.
-    private static final int FRESH_KEYS_AT_ONCE = 4;
 
     private final Stage stage;
     private final Consortium consortium;
@@ -97,7 +93,6 @@ final class Recovery {
         stage.upkeep.reinstateAll();
         var deadline = consortium.within(CATCH_UP);
         honest.forEach(deadline::awaitCaughtUp);
-        if (honest.stream().anyMatch(node -> node.fences() > FRESH_KEYS_AT_ONCE)) setClocksAlike();
         deadline.await(
                 "every bank to be reinstated",
                 () -> consortium.roster().banks().stream().noneMatch(Bank::suspended));
@@ -191,14 +186,6 @@ final class Recovery {
                     () -> bank.gateway() + " stood down though it has no rival");
         }
         consortium.after(RETRY_PAUSE, this::requireNoWriterStandsDownAlone);
-    }
-
-    /// The limit on fresh voting keys lifts with ledger time, which wrong clocks may hold still or have run ahead.
-    private void setClocksAlike() {
-        long ledgerMillis =
-                consortium.chain().commitAt(consortium.chain().height()).timeMillis();
-        Duration ahead = Duration.ofMillis(ledgerMillis - Machine.START_MILLIS).minus(consortium.now());
-        consortium.nodes().forEach(node -> node.setClockError(ahead.isNegative() ? Duration.ZERO : ahead));
     }
 
     private boolean isHonest(SimNode node) {
