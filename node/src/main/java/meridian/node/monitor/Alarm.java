@@ -104,8 +104,8 @@ public record Alarm(Code code, String detail) {
                     : "switch with 'meridian propose rules " + RulesVersion.KNOWN + " HEIGHT'";
             alarms.add(new Alarm(
                     Code.OLD_RULES,
-                    "the ledger is on version " + version + " of the rules, under which a few banks can create money"
-                            + " or exhaust the nodes; " + next));
+                    "the ledger is on version " + version + " of the rules, under which a few banks can exhaust the"
+                            + " nodes; " + next));
         }
         return alarms;
     }

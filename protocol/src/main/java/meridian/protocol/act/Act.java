@@ -133,7 +133,7 @@ public sealed interface Act extends Writable {
         }
     }
 
-    /// Under version 1 of the rules, raises `funding_approvals` to over a third of the banks.
+    /// Under version 1 of the rules, has funding and the close of the day follow version 2.
     record Safeguard(List<Word.Signed<Concern>> concerns) implements Act {
         @Override
         public void write(Writer out) {

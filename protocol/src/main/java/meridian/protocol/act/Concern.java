@@ -4,7 +4,7 @@ import meridian.protocol.roster.Names;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 
-/// "Too few banks can create money on this ledger, and I know the act that mends that."
+/// "Payment keys can create money on this ledger, and I know the act that mends that."
 public record Concern(String node, long epoch) implements Word {
     public static Concern read(Reader in) {
         return new Concern(Names.read(in), in.u64());

@@ -21,7 +21,7 @@ public record Enactment(Moment at, Deed deed) implements Writable {
                 .with(3, Convicted.class, in -> new Convicted(Names.read(in), PublicKey.read(in)))
                 .with(4, Governed.class, in -> new Governed(Proposal.read(in), in.u16()))
                 .with(5, Restarted.class, in -> new Restarted(in.list(Committee.MAX_SIZE, Names::read)))
-                .with(6, Safeguarded.class, in -> new Safeguarded(in.u16()));
+                .with(6, Safeguarded.class, _ -> new Safeguarded());
 
         String describe();
     }
@@ -89,16 +89,14 @@ public record Enactment(Moment at, Deed deed) implements Writable {
         }
     }
 
-    public record Safeguarded(int approvals) implements Deed {
+    public record Safeguarded() implements Deed {
         @Override
         public String describe() {
-            return "the members raise funding_approvals to " + approvals + ", over a third of the banks";
+            return "from now money takes the treasury keys of over a third of the banks";
         }
 
         @Override
-        public void write(Writer out) {
-            out.u16(approvals);
-        }
+        public void write(Writer out) {}
     }
 
     public static Enactment read(Reader in) {

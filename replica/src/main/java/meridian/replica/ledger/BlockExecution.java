@@ -63,6 +63,7 @@ final class BlockExecution {
         MembershipState before = state.membership();
         this.law = new Law(
                 before.rules().at(block.height()),
+                before.guardsMoneyAt(block.height()),
                 before.roster(),
                 before.domain(),
                 block.header().timeMillis());

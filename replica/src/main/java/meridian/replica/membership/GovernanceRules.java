@@ -97,8 +97,8 @@ final class GovernanceRules {
             case Change.AddKey(var bank, var kind, var key) -> {
                 // Builds that know only version 1 refused this act, and history must replay as they ran it.
                 require(
-                        kind != Change.KeyKind.TREASURY || draft.rules.version() > 1,
-                        "treasury keys wait until the banks have agreed to switch to version 2 of the rules");
+                        kind != Change.KeyKind.TREASURY || SafeguardRules.guardsMoney(draft.rules.version(), draft.allowances),
+                        "treasury keys wait until the members have made the safeguard, in their first blocks");
                 yield roster.with(withKey(roster.requireBank(bank), kind, key.verified(bank, draft.domain)));
             }
             case Change.RevokeKey(var bank, var key) -> roster.with(withoutKey(roster.requireBank(bank), key));

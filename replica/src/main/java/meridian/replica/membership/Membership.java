@@ -222,8 +222,7 @@ public final class Membership implements Part {
     }
 
     private void safeguardFunding(Current now) {
-        if (!SafeguardRules.isWanted(
-                now.roster(), now.state().rules().at(now.next().height()))) return;
+        if (now.state().guardsMoneyAt(now.next().height())) return;
         var signed = Word.Signed.by(identity, new Concern(self, now.epoch()), domain);
         concerns.add(self, signed);
         network.broadcast(members(now.roster()), new MembershipMessage.Concerned(signed));

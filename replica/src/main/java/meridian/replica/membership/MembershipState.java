@@ -114,6 +114,11 @@ public final class MembershipState implements Writable {
         return records.rules();
     }
 
+    /// Whether a block at this height, on this state, needs treasury keys of over a third of the banks for funding.
+    public boolean guardsMoneyAt(long height) {
+        return SafeguardRules.guardsMoney(rules().at(height), records.allowances());
+    }
+
     /// The latest acts that took effect, oldest first.
     public List<Enactment> enactments() {
         return records.enactments();

@@ -5,31 +5,24 @@ import static meridian.protocol.wire.MalformedException.require;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Word;
-import meridian.protocol.roster.Parameter;
-import meridian.protocol.roster.Roster;
 
-/// Version 1 of the rules lets `funding_approvals` banks create money, and release 1.0.0 set that to three. Old blocks
-/// must replay as they ran, so the members raise the parameter by an act, to the third that version 2 asks for.
+/// Version 1 of the rules lets the payment keys of a few banks create money. Old blocks must replay as they ran, so
+/// the members end that by an act. After it, funding and the close of the day follow version 2.
+///
+/// The act leaves a mark among the allowances: a deadline at the end of time.
 final class SafeguardRules {
+    private static final String MARK = "safeguard";
+
     private SafeguardRules() {}
 
-    static boolean isWanted(Roster roster, int rulesVersion) {
-        long enough = Math.max(
-                roster.parameters().get(Parameter.FUNDING_APPROVALS),
-                roster.committee().faults() + 1L);
-        return rulesVersion == 1 && enough < overAThird(roster);
+    static boolean guardsMoney(int rulesVersion, Deadlines allowances) {
+        return rulesVersion > 1 || allowances.has(MARK);
     }
 
     static Enactment.Deed safeguard(Draft draft, Act.Safeguard act) {
-        Roster roster = draft.roster;
-        require(isWanted(roster, draft.rules.at(draft.now.height())), "money already takes over a third of the banks");
-        Word.requireEnough(act.concerns(), roster, draft.domain);
-        draft.roster = roster.with(roster.parameters().with(Parameter.FUNDING_APPROVALS, overAThird(roster)));
-        return new Enactment.Safeguarded(overAThird(roster));
-    }
-
-    /// Of the banks that count under version 1.
-    private static int overAThird(Roster roster) {
-        return (int) roster.banks().stream().filter(bank -> !bank.suspended()).count() / 3 + 1;
+        require(!guardsMoney(draft.rules.at(draft.now.height()), draft.allowances), "money already takes treasury keys");
+        Word.requireEnough(act.concerns(), draft.roster, draft.domain);
+        draft.allowances = draft.allowances.with(MARK, Long.MAX_VALUE, draft.now.ticks());
+        return new Enactment.Safeguarded();
     }
 }

@@ -141,7 +141,7 @@ public final class Chain {
                         && block.header().parent().equals(ledger.commit().block())
                         && block.header().epoch() == roster().committee().epoch(),
                 () -> block + " has an honest COMMIT, but does not follow " + ledger.commit());
-        model.govern(roster(), membership().rules().at(block.height()));
+        model.govern(membership(), block.height());
         var named = new TreeSet<AccountId>();
         var expected = new ArrayList<Outcome>();
         for (Batch batch : block.batches()) {

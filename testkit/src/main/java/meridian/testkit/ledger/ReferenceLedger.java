@@ -26,6 +26,7 @@ import meridian.protocol.proof.AccountState.Status;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
+import meridian.replica.membership.MembershipState;
 import org.jspecify.annotations.Nullable;
 
 /// The rules of `docs/ledger.md` on plain maps, sharing no code with the replica. It is slow and obvious, for checking
@@ -56,20 +57,23 @@ public final class ReferenceLedger {
     private final List<Posting> postings = new ArrayList<>();
     private Roster roster;
     private boolean isFirstVersion;
+    private boolean guardsMoney;
     private long day = 1;
 
     public ReferenceLedger(Map<AccountId, Long> opening, Roster roster, int rulesVersion, SigningDomain domain) {
         this.roster = roster;
         this.isFirstVersion = rulesVersion == 1;
+        this.guardsMoney = !isFirstVersion;
         this.domain = domain;
         balances.putAll(opening);
         opening.keySet().forEach(account -> statuses.put(account, Status.OPEN));
     }
 
     /// What the next blocks are judged by.
-    public void govern(Roster next, int rulesVersion) {
-        roster = next;
-        isFirstVersion = rulesVersion == 1;
+    public void govern(MembershipState state, long height) {
+        roster = state.roster();
+        isFirstVersion = state.rules().at(height) == 1;
+        guardsMoney = state.guardsMoneyAt(height);
     }
 
     /// The outcomes of one applied batch, in a block of that time.
@@ -127,14 +131,14 @@ public final class ReferenceLedger {
 
     private boolean areEnough(Set<Integer> banks, int beneficiary) {
         List<Integer> standing = roster.banks().stream()
-                .filter(bank -> !bank.suspended() && (isFirstVersion || !bank.barred()))
+                .filter(bank -> !bank.suspended() && !(guardsMoney && bank.barred()))
                 .map(Bank::index)
                 .toList();
         List<Integer> heard = standing.stream()
-                .filter(bank -> isFirstVersion || bank != beneficiary)
+                .filter(bank -> !guardsMoney || bank != beneficiary)
                 .toList();
         long needed = roster.parameters().get(Parameter.FUNDING_APPROVALS);
-        if (!isFirstVersion) needed = Math.max(Math.min(needed, heard.size()), standing.size() / 3 + 1);
+        if (guardsMoney) needed = Math.max(Math.min(needed, heard.size()), standing.size() / 3 + 1);
         return heard.stream().filter(banks::contains).count()
                 >= Math.max(needed, roster.committee().faults() + 1);
     }
@@ -246,7 +250,7 @@ public final class ReferenceLedger {
         var counting = new HashSet<Integer>();
         approvals.forEach((approver, approval) -> {
             PublicKey key = roster.bank(approver).treasuryKey();
-            boolean isInForce = isFirstVersion || (key != null && key.equals(approval.key()));
+            boolean isInForce = !guardsMoney || (key != null && key.equals(approval.key()));
             if (isInForce && approval.untilMs() >= timeMs) counting.add(approver);
         });
         if (!areEnough(counting, account.bank())) return Outcome.NOT_APPROVED;
@@ -263,8 +267,8 @@ public final class ReferenceLedger {
         Consent consent = approval.consent();
         long untilMs = Math.min(timeMs + APPROVAL_LIFE_MS, consent == null ? Long.MAX_VALUE : consent.expiresMs());
         if (untilMs < timeMs) return Outcome.DEADLINE_PASSED;
-        PublicKey key = isFirstVersion ? null : roster.bank(bank).treasuryKey();
-        if (!isFirstVersion) {
+        PublicKey key = guardsMoney ? roster.bank(bank).treasuryKey() : null;
+        if (guardsMoney) {
             if (approval.account().bank() == bank) return Outcome.OWN_ACCOUNT;
             if (!roster.hasBank(approval.account().bank())) return Outcome.UNKNOWN_ACCOUNT;
             if (consent == null || key == null) return Outcome.NOT_SIGNED;

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Concern;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.act.Wait;
@@ -195,14 +197,23 @@ public final class Workbench {
 
     /// Executes a block in which f+1 members say that ledger time has stood still for so much longer.
     public void standStill(long millis) {
-        Committee committee = ledger.roster().committee();
         long totalMillis = ledger.membership().waitedMillis() + millis;
-        var waits = committee.members().stream()
+        var waits = words((node, epoch) -> new Wait(node, epoch, totalMillis));
+        ledger.execute(block(List.of(), List.of(new Act.Standstill(waits).toBytes())));
+    }
+
+    /// Executes the act that members make in their first blocks on a ledger of the first release.
+    public void safeguard() {
+        ledger.execute(block(List.of(), List.of(new Act.Safeguard(words(Concern::new)).toBytes())));
+    }
+
+    private <W extends Word> List<Word.Signed<W>> words(BiFunction<String, Long, W> ofNodeInEpoch) {
+        Committee committee = ledger.roster().committee();
+        return committee.members().stream()
                 .limit(committee.faults() + 1)
                 .map(member -> Word.Signed.by(
-                        identityOf(member), new Wait(member.name(), committee.epoch(), totalMillis), domain))
+                        identityOf(member), ofNodeInEpoch.apply(member.name(), committee.epoch()), domain))
                 .toList();
-        ledger.execute(block(List.of(), List.of(new Act.Standstill(waits).toBytes())));
     }
 
     private Signer identityOf(Member member) {

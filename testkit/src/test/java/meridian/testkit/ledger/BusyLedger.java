@@ -86,7 +86,7 @@ final class BusyLedger {
     }
 
     ExecutedBlock step() {
-        model.govern(ledger().roster(), ledger().membership().rules().at(ledger().height() + 1));
+        model.govern(ledger().membership(), ledger().height() + 1);
         bench.pass(random.nextInt(50) == 0 ? 4 * 24 * 3_600_000L : random.nextInt(300));
         List<Batch> batches =
                 IntStream.range(0, random.nextInt(6)).mapToObj(_ -> batch()).toList();

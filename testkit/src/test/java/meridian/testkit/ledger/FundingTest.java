@@ -25,7 +25,6 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,14 +50,21 @@ class FundingTest {
         assertEquals(Outcome.APPLIED, bench.run(0, funding(Kind.ISSUE, account)));
     }
 
-    /// The members have raised the parameter by now, but treasury keys come only with the switch.
     @Test
-    @KnownBug("payment keys created money")
     void aLedgerThatTheFirstReleaseFoundedIsAsSafeBeforeItsSwitch() {
         bench = ledger(1, 30, Parameters.defaults().with(Parameter.FUNDING_APPROVALS, 11));
-        for (int bank = 0; bank < 11; bank++) bench.run(bank, approval());
+        for (int bank = 0; bank < 11; bank++) assertEquals(Outcome.APPLIED, bench.run(bank, approval()));
 
+        bench.safeguard();
+
+        for (int bank = 0; bank < 29; bank++) assertEquals(Outcome.NOT_SIGNED, bench.run(bank, approval()));
         assertEquals(Outcome.NOT_APPROVED, issue(), "payment keys created money");
+        approve(0, 10);
+        assertEquals(Outcome.NOT_APPROVED, issue());
+        approve(10, 11);
+        assertEquals(bench.ledger().commit(), bench.reloaded().commit());
+        bench.switchRules();
+        assertEquals(Outcome.APPLIED, issue());
     }
 
     @Test

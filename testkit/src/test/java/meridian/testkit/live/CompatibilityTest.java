@@ -85,8 +85,10 @@ class CompatibilityTest {
             assertEquals("98750.00", live.balance("B01-1"), "the recorded id paid twice");
             assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
             assertEquals("97500.00", live.balance("B01-1"));
-            // It is still on version 1 of the rules, and its banks have no treasury keys.
-            live.run("funding approve-issue B01-1 5.00 --reference 02 --bank B01,B02,B03 --timeout 60")
+            // It is still on version 1 of the rules, and its banks have yet to make their treasury keys.
+            for (String bank : List.of("B02", "B03", "B04"))
+                live.run("bank rotate-key treasury --bank " + bank).succeeded();
+            live.run("funding approve-issue B01-1 5.00 --reference 02 --bank B02,B03,B04 --timeout 60")
                     .succeeded();
             live.run("funding issue B01-1 5.00 --reference 02 --timeout 60").succeeded();
             assertEquals("97505.00", live.balance("B01-1"));

@@ -16,8 +16,8 @@ import meridian.replica.ledger.tree.RecordTree;
 
 /// The banks' unused approvals of issues and redemptions.
 ///
-/// From version 2 on, an approval is filed under the treasury key that signed it. So it stops counting when that key is
-/// replaced or revoked, and one that a payment key gave under version 1 does not count after the switch.
+/// Where the law guards money, an approval is filed under the treasury key that signed it. So it stops counting when
+/// that key is replaced or revoked, and one that a payment key gave earlier does not count.
 final class Approvals {
     static final int MAX = 131_072;
 
@@ -55,7 +55,7 @@ final class Approvals {
         Consent consent = approval.consent();
         long expiresMs = Math.min(law.after(LIFE_MS), consent == null ? Long.MAX_VALUE : consent.expiresMs());
         if (expiresMs < law.timeMs()) return Outcome.DEADLINE_PASSED;
-        Outcome authority = law.isFirstVersion() ? Outcome.APPLIED : checkAuthority(bank, approval, law);
+        Outcome authority = law.guardsMoney() ? checkAuthority(bank, approval, law) : Outcome.APPLIED;
         if (authority != Outcome.APPLIED) return authority;
         ExpiringTable.Key key = keyOf(bank, termsOf(approval), law);
         if (unused.get(key) == null && isFull(bank, law)) return Outcome.QUOTA_EXCEEDED;
@@ -108,7 +108,7 @@ final class Approvals {
     }
 
     private static ExpiringTable.Key keyOf(int bank, Hash terms, Law law) {
-        if (law.isFirstVersion()) return new ExpiringTable.Key(bank, terms);
+        if (!law.guardsMoney()) return new ExpiringTable.Key(bank, terms);
         PublicKey key = law.roster().bank(bank).treasuryKey();
         return new ExpiringTable.Key(
                 bank, Sha256.of("funding/2", out -> out.put(terms).optional(key)));

@@ -7,7 +7,9 @@ import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 
 /// What one block's operations are judged by: the version of the rules at its height, and the roster before its acts.
-public record Law(int version, Roster roster, SigningDomain domain, long timeMs) {
+///
+/// @param guardsMoney whether funding and the close of the day follow version 2, as they may before the switch
+public record Law(int version, boolean guardsMoney, Roster roster, SigningDomain domain, long timeMs) {
     static final int NO_BENEFICIARY = -1;
 
     /// Version 1 is kept exactly, since history is replayed under it.
@@ -39,15 +41,15 @@ public record Law(int version, Roster roster, SigningDomain domain, long timeMs)
         int asked = 0;
         int agreeing = 0;
         for (Bank bank : roster.banks()) {
-            if (isFirstVersion() ? bank.suspended() : !bank.isInGoodStanding()) continue;
+            if (guardsMoney ? !bank.isInGoodStanding() : bank.suspended()) continue;
             standing++;
-            if (!isFirstVersion() && bank.index() == beneficiary) continue;
+            if (guardsMoney && bank.index() == beneficiary) continue;
             asked++;
             if (agrees.test(bank.index())) agreeing++;
         }
         if (agreeing <= roster.committee().faults()) return false;
         long set = get(Parameter.FUNDING_APPROVALS);
         // The parameter alone never asks for more banks than have a say.
-        return isFirstVersion() ? agreeing >= set : 3 * agreeing > standing && agreeing >= Math.min(set, asked);
+        return guardsMoney ? 3 * agreeing > standing && agreeing >= Math.min(set, asked) : agreeing >= set;
     }
 }
