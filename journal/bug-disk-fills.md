@@ -21,4 +21,7 @@ It is no smaller because a bank is protected from a censor only while it has 8.6
 
 A node stops before its disk is full, loses nothing, and goes on when it has room. The consortium can lower the bound or suspend the bank.
 
+`LogShareTest.aBankWithinItsShareCannotFillTheMembersDisks` shows it on small disks, and is expected to fail. Nor can a smaller burst cure it: the end-of-day
+peak of 60,000 transfers a second may all be one bank's, and for any burst above nothing there is a disk with less room.
+
 **Not tried.** A bound across all banks, and throttling when a quorum's disks run low. Both need a rule for whose payments wait.

@@ -97,7 +97,8 @@ final class GovernanceRules {
             case Change.AddKey(var bank, var kind, var key) -> {
                 // Builds that know only version 1 refused this act, and history must replay as they ran it.
                 require(
-                        kind != Change.KeyKind.TREASURY || SafeguardRules.guardsMoney(draft.rules.version(), draft.allowances),
+                        kind != Change.KeyKind.TREASURY
+                                || SafeguardRules.guardsMoney(draft.rules.version(), draft.allowances),
                         "treasury keys wait until the members have made the safeguard, in their first blocks");
                 yield roster.with(withKey(roster.requireBank(bank), kind, key.verified(bank, draft.domain)));
             }

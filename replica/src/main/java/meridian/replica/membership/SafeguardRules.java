@@ -20,7 +20,9 @@ final class SafeguardRules {
     }
 
     static Enactment.Deed safeguard(Draft draft, Act.Safeguard act) {
-        require(!guardsMoney(draft.rules.at(draft.now.height()), draft.allowances), "money already takes treasury keys");
+        require(
+                !guardsMoney(draft.rules.at(draft.now.height()), draft.allowances),
+                "money already takes treasury keys");
         Word.requireEnough(act.concerns(), draft.roster, draft.domain);
         draft.allowances = draft.allowances.with(MARK, Long.MAX_VALUE, draft.now.ticks());
         return new Enactment.Safeguarded();

@@ -51,7 +51,9 @@ class BehindTest {
         starved.end();
         awaitCurrent(consortium, ofSeconds(5), List.of(member));
         // It is current while the last few blocks are still being executed.
-        consortium.within(ofMillis(50)).await("it to take batches again", () -> member.replica().wants(gateway, Lane.DATA));
+        consortium
+                .within(ofMillis(50))
+                .await("it to take batches again", () -> member.replica().wants(gateway, Lane.DATA));
         assertTrue(member.replica().isUrgent(peer, Lane.VOTES));
     }
 

@@ -20,6 +20,7 @@ import meridian.protocol.message.FollowMessage.Trace;
 import meridian.protocol.message.Message;
 import meridian.replica.audit.Alarm;
 import meridian.replica.port.Disk;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.disk.Volume;
@@ -67,6 +68,18 @@ class LineageTest {
                 !consortium.runUntil(ofSeconds(5), () -> misled.height() > 200), "it took the state of another branch");
     }
 
+    /// An honest node on the one true branch sees the same, and may be needed for the quorum: see the journal.
+    @Test
+    @KnownBug("it took the state of another branch")
+    void norWhileTheLedgerStandsStillToo() {
+        SimNode misled = misled(false);
+        consortium.network().alter(LineageTest::withoutTraces);
+        var _ = showAStandstill(consortium, misled);
+        misled.start();
+        assertFalse(
+                consortium.runUntil(ofSeconds(5), () -> misled.height() > 200), "it took the state of another branch");
+    }
+
     @Test
     void anHonestNodeThatHasWaitedGoesOnOnceAPeerCanTraceThem() {
         SimNode late = consortium.node("standby-3");
@@ -83,16 +96,20 @@ class LineageTest {
 
     /// Shows the node a ledger that stands still, so that it takes a state that nobody has proved to it.
     static void takeUnproved(Consortium consortium, SimNode node) {
+        Interference still = showAStandstill(consortium, node);
+        consortium.within(ofSeconds(5)).await("the state", () -> node.height() > 200);
+        still.end();
+    }
+
+    private static Interference showAStandstill(Consortium consortium, SimNode node) {
         var first = new ArrayList<Offer>();
-        Interference still = consortium.network().alter(sent -> {
+        return consortium.network().alter(sent -> {
             if (!sent.isTo(node)) return List.of(sent.message());
             if (!(sent.message() instanceof Offer offer))
                 return sent.message() instanceof FollowMessage ? List.of(sent.message()) : List.of();
             if (first.isEmpty()) first.add(offer);
             return List.of(new Offer(offer.handovers(), first.getFirst().newest(), offer.snapshots(), null));
         });
-        consortium.within(ofSeconds(5)).await("the state", () -> node.height() > 200);
-        still.end();
     }
 
     /// As if every peer had dropped the old blocks.

@@ -86,9 +86,9 @@ class CompatibilityTest {
             assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
             assertEquals("97500.00", live.balance("B01-1"));
             // It is still on version 1 of the rules, and its banks have yet to make their treasury keys.
-            for (String bank : List.of("B02", "B03", "B04"))
+            for (String bank : List.of("B02", "B03", "B05"))
                 live.run("bank rotate-key treasury --bank " + bank).succeeded();
-            live.run("funding approve-issue B01-1 5.00 --reference 02 --bank B02,B03,B04 --timeout 60")
+            live.run("funding approve-issue B01-1 5.00 --reference 02 --bank B02,B03,B05 --timeout 60")
                     .succeeded();
             live.run("funding issue B01-1 5.00 --reference 02 --timeout 60").succeeded();
             assertEquals("97505.00", live.balance("B01-1"));

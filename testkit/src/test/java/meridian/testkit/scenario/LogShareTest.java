@@ -23,6 +23,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.vote.Vote;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -93,6 +94,18 @@ class LogShareTest {
         }
 
         assertStoredBelow(SHARE_BYTES + batchBytes);
+    }
+
+    /// The disks have room for half of what it may add at once. No rule tells its transfers from a busy bank's.
+    @Test
+    @KnownBug("waited 10000 ms")
+    void aBankWithinItsShareCannotFillTheMembersDisks() {
+        consortium.members().forEach(member -> member.disk().fillLeaving(SHARE_BYTES / 2));
+        Plots.assertServes(consortium);
+
+        offer(batches(30));
+
+        Plots.assertServes(consortium);
     }
 
     @Test

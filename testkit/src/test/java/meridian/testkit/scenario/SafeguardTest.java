@@ -36,8 +36,11 @@ class SafeguardTest {
         for (int bank = 1; bank < 12; bank++)
             assertEquals("not_signed", reasonOf(consortium, bank, Kind.APPROVE_ISSUE, null));
         for (int bank = 1; bank <= 5; bank++) {
-            assertEquals("not_approved", reasonOf(consortium, 0, Kind.ISSUE, null), (bank - 1) + " banks created money");
-            Signer treasury = consortium.keyring().signerOf(requireNonNull(consortium.roster().bank(bank).treasuryKey()));
+            assertEquals(
+                    "not_approved", reasonOf(consortium, 0, Kind.ISSUE, null), (bank - 1) + " banks created money");
+            Signer treasury = consortium
+                    .keyring()
+                    .signerOf(requireNonNull(consortium.roster().bank(bank).treasuryKey()));
             assertEquals("", reasonOf(consortium, bank, Kind.APPROVE_ISSUE, treasury));
         }
         assertEquals("", reasonOf(consortium, 0, Kind.ISSUE, null));
@@ -57,7 +60,8 @@ class SafeguardTest {
     private static String reasonOf(Consortium consortium, int index, Kind kind, @Nullable Signer treasury) {
         SimBank bank = consortium.bank(index);
         var funding = new Operation.Funding(kind, bank.newId(), new AccountId(0, 1), 500, new Reference("01"));
-        if (treasury != null) funding = funding.signedBy(treasury, Long.MAX_VALUE - 1, consortium.roster(), consortium.domain());
+        if (treasury != null)
+            funding = funding.signedBy(treasury, Long.MAX_VALUE - 1, consortium.roster(), consortium.domain());
         return consortium.awaitCertificate(bank.submit(funding)).answer().reason();
     }
 }
