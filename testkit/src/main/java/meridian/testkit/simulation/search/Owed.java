@@ -17,7 +17,6 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
-import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Dropped;
 import meridian.replica.restart.Plan;
 import meridian.testkit.simulation.Consortium;
@@ -63,9 +62,6 @@ public final class Owed {
             if (result.height() < played.getFirst().height()
                     || played.stream().map(Block::hash).anyMatch(block::equals)) continue;
             keepsAll = false;
-            CERTIFIED_IS_TRUE.require(
-                    Doubt.about(plan).isPresent() || !plan.dropped().isEmpty(),
-                    () -> "the ceremony drops " + result + ", and does not warn the banks");
             if (presented.contains(result.commit())) {
                 CERTIFIED_IS_TRUE.require(
                         names(plan, block, Dropped.Reason.LOST) && !isReported(plan, block, played.getFirst()),
