@@ -73,7 +73,7 @@ public final class NodeProcess implements AutoCloseable {
 
         var threads = resources.add(new NetworkThreads());
         var listen = Addresses.resolve(listenAddress());
-        var pinning = new Pinning(settings.data(), genesis, known, System.currentTimeMillis());
+        var pinning = new Pinning(settings.data(), genesis, known);
         var network = resources.add(
                 TlsNetwork.forNode(threads, genesis.hash(), settings.name(), identity, pinning.roster(), listen));
 
@@ -84,7 +84,7 @@ public final class NodeProcess implements AutoCloseable {
         Platform ported = ports.wrap(platform);
         var replica = new Replica(ported, config(ports, identity));
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
-        pinning.tell(network::update);
+        pinning.tell(network::update, replica.catchup()::isLevelWithPeers);
         replica.follower().listen(pinning);
         replica.follower().listen(label);
         replica.follower()

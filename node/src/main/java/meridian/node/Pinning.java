@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -31,7 +32,7 @@ import meridian.transport.process.DurableFiles;
 /// on its disk, so that no restart lets a revoked key back in.
 ///
 /// `roster.json` only helps a node that is behind it to find the others. It may be false, so it gives way as soon as
-/// the node has executed as far as it claims, or a block that was made since it started. It never brings back a key
+/// the node has executed as far as it claims, or is level with its peers. It never brings back a key
 /// that the node has seen revoked.
 final class Pinning implements FollowerListener {
 
@@ -41,25 +42,25 @@ final class Pinning implements FollowerListener {
 
     private final Path file;
     private final RosterFile given;
-    private final long startMillis;
     private final Set<PublicKey> revoked = new LinkedHashSet<>();
     private Consumer<Roster> network = _ -> {};
+    private BooleanSupplier isLevel = () -> false;
     private Roster own;
     private long ownHeight;
     private boolean needsGiven;
 
-    Pinning(Path data, Genesis genesis, RosterFile given, long startMillis) {
+    Pinning(Path data, Genesis genesis, RosterFile given) {
         this.file = data.resolve(FILE);
         this.given = given;
-        this.startMillis = startMillis;
         own = genesis.roster();
         if (Files.exists(file)) load(genesis.hash());
         needsGiven = given.height() > ownHeight;
     }
 
     /// Call it before the node starts.
-    synchronized void tell(Consumer<Roster> listener) {
+    synchronized void tell(Consumer<Roster> listener, BooleanSupplier isLevelWithPeers) {
         network = listener;
+        isLevel = isLevelWithPeers;
     }
 
     synchronized Roster roster() {
@@ -89,7 +90,7 @@ final class Pinning implements FollowerListener {
         // A replay passes through older rosters. A restart ceremony may go on from below the kept one.
         if (commit.height() < ownHeight
                 && roster.committee().epoch() <= own.committee().epoch()) return;
-        boolean endsGiven = needsGiven && (commit.height() >= given.height() || commit.timeMillis() > startMillis);
+        boolean endsGiven = needsGiven && (commit.height() >= given.height() || isLevel.getAsBoolean());
         boolean isNew = !roster.equals(own);
         if (isNew) keep(commit.height(), roster);
         if (endsGiven) needsGiven = false;

@@ -23,8 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PinningTest {
-    private static final long NOW = 1_000_000;
-
     private final SplittableRandom random = new SplittableRandom(1);
     private final Genesis genesis = Genesis.found(
             "EUR",
@@ -70,13 +68,20 @@ class PinningTest {
     void aFileWithAFalseHeightGivesWayToTheRunningLedger() {
         Pinning pinning = started(Long.MAX_VALUE);
         var told = new ArrayList<Roster>();
-        pinning.tell(told::add);
-        pinning.reached(commit(10, NOW + 1), rotated);
+        pinning.tell(told::add, () -> true);
+        pinning.reached(commit(10, 0), rotated);
         assertEquals(List.of(rotated), told);
     }
 
+    @Test
+    void aFileStaysWhileTheNodeIsBehindWhateverTimeItsOwnBlocksHave() {
+        var pinning = new Pinning(data, genesis, new RosterFile(genesis.hash(), 99, rotated, List.of()));
+        pinning.reached(commit(10, Long.MAX_VALUE), founding);
+        assertEquals(rotated, pinning.roster());
+    }
+
     private Pinning started(long heightOfFile) {
-        return new Pinning(data, genesis, new RosterFile(genesis.hash(), heightOfFile, founding, List.of()), NOW);
+        return new Pinning(data, genesis, new RosterFile(genesis.hash(), heightOfFile, founding, List.of()));
     }
 
     private static Commit commit(long height, long timeMillis) {

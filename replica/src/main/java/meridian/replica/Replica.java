@@ -65,7 +65,7 @@ public final class Replica implements Part {
         catchup = new Catchup(platform, follower, config.identity(), config.formerKeys(), new AboveCatchup());
         ordering = new Ordering(
                 platform, domain, name, config.ordering(), follower.blocks().annals(), new BeneathOrdering());
-        membership = new Membership(platform, domain, name, config.identity(), new Keys());
+        membership = new Membership(platform, domain, name, config.identity(), new Keys(), catchup::isCurrent);
         accountability =
                 new Accountability(platform, genesis, config.scheme(), name, config.witness(), new AroundAudit());
         catchup.inspectWith(accountability::inspect);

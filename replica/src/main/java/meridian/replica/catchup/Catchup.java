@@ -90,6 +90,7 @@ public final class Catchup implements Part {
     private final Map<Peer.Node, TokenBucket> offersByPeer = new HashMap<>();
     private int ticks;
     private volatile boolean confirmedByMembers;
+    private volatile boolean hasAnswers;
 
     /// Registers with the pipeline, which must not have started.
     ///
@@ -180,6 +181,11 @@ public final class Catchup implements Part {
                 && (isRecent(status) || confirmedByMembers);
     }
 
+    /// Whether it is current, and not by its own clock alone.
+    public boolean isLevelWithPeers() {
+        return hasAnswers && isCurrent();
+    }
+
     /// Whether it follows certified blocks only, and has no use for live traffic: see [Stance].
     public boolean isAside() {
         return participation.isAside();
@@ -250,6 +256,7 @@ public final class Catchup implements Part {
 
     private void countConfirmations() {
         long members = sources.answering(context.tree()::isMember) + (context.isMember() ? 1 : 0);
+        hasAnswers = sources.answering(_ -> true) > 0;
         confirmedByMembers = members > follower.status().roster().committee().faults();
     }
 

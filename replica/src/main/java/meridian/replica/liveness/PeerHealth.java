@@ -159,10 +159,11 @@ public final class PeerHealth {
                 contact.clockOffsetMillis);
     }
 
+    /// A member that is fenced is heard too, but sends no heartbeat, and its last measurements say nothing.
     private Stream<Contact> lively(long nowNanos) {
         return contacts.values().stream()
                 .filter(contact -> !contact.roundTrips.isEmpty() && !contact.disconnected)
-                .filter(contact -> nowNanos - contact.heardNanos < timing.nanos(Span.MAX_TIMEOUT));
+                .filter(contact -> nowNanos - contact.heartbeatNanos < timing.nanos(Span.MAX_TIMEOUT));
     }
 
     private Contact contact(Peer.Node peer) {

@@ -5,6 +5,7 @@ import java.util.Deque;
 import meridian.replica.flow.Load;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
+import org.jspecify.annotations.Nullable;
 
 /// How long a leader is waited for. That follows the measured network and disks, doubles while views keep failing, and
 /// has a cap, so that service resumes promptly however long an outage was. It outlives epochs.
@@ -18,6 +19,7 @@ public final class Timeouts {
     private int viewsSinceFinalization;
     private long roundTripNanos;
     private long othersSyncNanos;
+    private @Nullable Long stormNanos;
 
     public Timeouts(Timing timing, Load load) {
         this.timing = timing;
@@ -30,9 +32,15 @@ public final class Timeouts {
         changesNanos.removeIf(changed -> nowNanos - changed > timing.nanos(Span.MEMORY));
     }
 
-    /// The others of the quickest quorum need this long for a sync.
-    public void othersSync(long nanos) {
-        othersSyncNanos = nanos;
+    /// A member may claim quick syncs and not vote. So once more views have failed than liars could explain, the
+    /// slowest counts for a while.
+    ///
+    /// @param quorumNanos what the others of the quickest quorum need for a sync
+    /// @param slowestNanos the same for all the others
+    public void othersSync(long quorumNanos, long slowestNanos, long nowNanos) {
+        if (recentChanges() > faults + 1) stormNanos = nowNanos;
+        boolean isWary = stormNanos != null && nowNanos - stormNanos < timing.nanos(Span.DEMOTION);
+        othersSyncNanos = isWary ? slowestNanos : quorumNanos;
     }
 
     public void viewChanged(long nowNanos) {
@@ -84,9 +92,13 @@ public final class Timeouts {
         return Math.max(load.syncNanos(), othersSyncNanos);
     }
 
+    private int recentChanges() {
+        return Math.max(viewsSinceFinalization, changesNanos.size());
+    }
+
     /// The first f changes are free, since f bad leaders in a row say nothing about the network.
     private long allowing(long nanos, long nowNanos) {
-        int doublings = Math.max(0, Math.max(viewsSinceFinalization, changesNanos.size()) - faults);
+        int doublings = Math.max(0, recentChanges() - faults);
         return Math.max(nanos, Math.min(nanos << doublings, timing.nanos(Span.MAX_TIMEOUT))) + load.lagNanos(nowNanos);
     }
 }

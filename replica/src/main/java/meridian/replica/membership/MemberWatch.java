@@ -56,8 +56,9 @@ final class MemberWatch {
         conduct.inbox().heard();
         if (message instanceof ConsensusMessage.Committed(var commit))
             conduct.inbox().add(commit);
-        if (message instanceof ConsensusMessage.Heartbeat heartbeat && heartbeat.suspects())
-            conduct.inbox().blamesLeader();
+        if (!(message instanceof ConsensusMessage.Heartbeat heartbeat)) return;
+        conduct.inbox().syncsTake(heartbeat.syncNanos());
+        if (heartbeat.suspects()) conduct.inbox().blamesLeader();
     }
 
     /// Members that stay keep their record, so that a second dead member follows the first at once.
@@ -135,8 +136,13 @@ final class MemberWatch {
     }
 
     /// Among f+1 members that sign this node's latest results, one is honest, so those results are the latest.
+    /// One with a slow disk signs them later, by the sync that is under way and its own.
     private boolean isKeepingUp(Committee committee, long nowNanos) {
-        return own.advancedSince(nowNanos - RUNNING_NANOS) && alongside(nowNanos) > committee.faults();
+        long signing = others.values().stream()
+                .filter(conduct -> conduct.lagNanos(own, nowNanos)
+                        < RUNNING_NANOS + 2 * conduct.inbox().syncNanos())
+                .count();
+        return own.advancedSince(nowNanos - RUNNING_NANOS) && signing > committee.faults();
     }
 
     /// Whether a quorum keeps up even without this node, and without any member that may not stay.

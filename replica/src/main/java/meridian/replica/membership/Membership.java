@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
@@ -39,6 +40,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
+import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// One node's share in keeping the seats filled and spread. A member complains of those that fail it or are
@@ -55,6 +57,9 @@ public final class Membership implements Part {
 
     /// How much ledger time may pass between vetting an act and its block.
     private static final long ORDERING_MILLIS = 1000;
+
+    /// A block takes five syncs at most from its proposal to a standby.
+    private static final long MAX_DELAY_MILLIS = 5 * Timing.HUNG_SYNC_NANOS / 1_000_000;
 
     /// The membership after one block.
     public record Current(MembershipState state, Moment executed) {
@@ -78,6 +83,7 @@ public final class Membership implements Part {
     private final String self;
     private final Signer identity;
     private final VotingKeys keys;
+    private final BooleanSupplier isCurrent;
     private final MemberWatch watch;
     private final SwapPlanner planner;
     private final StandstillWatch standstill = new StandstillWatch();
@@ -94,7 +100,15 @@ public final class Membership implements Part {
     private long ticks;
     private long ticksWanting;
 
-    public Membership(Platform platform, SigningDomain domain, String self, Signer identity, VotingKeys keys) {
+    /// `isCurrent` says whether this node is up to date.
+    public Membership(
+            Platform platform,
+            SigningDomain domain,
+            String self,
+            Signer identity,
+            VotingKeys keys,
+            BooleanSupplier isCurrent) {
+        this.isCurrent = isCurrent;
         this.loop = platform.loop("membership");
         this.network = platform.network();
         this.random = platform.random();
@@ -195,6 +209,7 @@ public final class Membership implements Part {
         List<Attestation.Signed> received = takeUnread();
         List<Complaint> complaints = watch.look(now.roster(), loop.nanoTime());
         if (now.roster().isSeated(self)) {
+            planner.tick(TICK);
             received.forEach(planner::add);
             pursueSwap(now, complaints);
             if (ticks % TICKS_PER_ROUND == 0) refillAllowances(now);
@@ -232,7 +247,7 @@ public final class Membership implements Part {
 
     private void pleadFor(List<String> banks, Current now) {
         if (banks.isEmpty()) return;
-        var signed = Word.Signed.by(identity, new Plea(self, now.epoch(), now.executed(), banks), domain);
+        var signed = Word.Signed.by(identity, new Plea(self, now.epoch(), dateOf(now), banks), domain);
         pleas.add(self, signed);
         network.broadcast(members(now.roster()), new MembershipMessage.Pleaded(signed));
         var newestFirst =
@@ -319,7 +334,7 @@ public final class Membership implements Part {
     private void attest(Current now, List<Complaint> complaints, List<Peer.Node> audience) {
         PublicKey votingKey = keys.usable();
         if (votingKey == null) return;
-        var statement = new Attestation(self, now.epoch(), now.executed(), votingKey, complaints);
+        var statement = new Attestation(self, now.epoch(), dateOf(now), votingKey, complaints);
         Attestation.Signed signed = statement.signedBy(identity, domain);
         planner.add(signed);
         network.broadcast(audience, new MembershipMessage.Attested(signed));
@@ -334,8 +349,17 @@ public final class Membership implements Part {
                 self, replaced, new ProvenKey(fresh, keys.provePossession(new ProvenKey.Claim(self))));
         if (run == null) run = random.nextLong();
         boolean isNotice = now.state().needsNotice(request, run, now.next());
-        var dated = new Act.DatedVotingKey.Dated(request, now.executed(), run, isNotice);
+        var dated = new Act.DatedVotingKey.Dated(request, dateOf(now), run, isNotice);
         offer(new Act.DatedVotingKey(dated, domain.sign(identity, dated)).toBytes(), now.roster());
+    }
+
+    /// With slow disks a block is seconds old when it is executed, and a statement that bore its time would be stale
+    /// before it could be ordered. So a node that is up to date goes by its clock, within a bound.
+    private Moment dateOf(Current now) {
+        Moment executed = now.executed();
+        if (!isCurrent.getAsBoolean()) return executed;
+        long delayMillis = Math.clamp(loop.wallMillis() - ORDERING_MILLIS - executed.timeMillis(), 0, MAX_DELAY_MILLIS);
+        return new Moment(executed.height(), executed.timeMillis() + delayMillis);
     }
 
     private void offer(Bytes act, Roster roster) {

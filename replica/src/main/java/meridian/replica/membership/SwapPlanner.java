@@ -33,6 +33,8 @@ final class SwapPlanner {
     private final SigningDomain domain;
     private final SortedMap<String, Attestation.Signed> latest = new TreeMap<>();
     private final Map<String, Moment> readySince = new HashMap<>();
+    private final Map<String, Long> heardMillis = new HashMap<>();
+    private long runMillis;
 
     SwapPlanner(SigningDomain domain) {
         this.domain = domain;
@@ -40,6 +42,14 @@ final class SwapPlanner {
 
     void add(Attestation.Signed attestation) {
         latest.put(attestation.statement().node(), attestation);
+        heardMillis.put(attestation.statement().node(), runMillis);
+    }
+
+    /// Attestations are repeated, so one that is not lapses, whatever date its author's clock gave it.
+    void tick(Duration passed) {
+        runMillis += passed.toMillis();
+        heardMillis.values().removeIf(heard -> runMillis - heard > READY_TICKS);
+        latest.keySet().retainAll(heardMillis.keySet());
     }
 
     void clear() {

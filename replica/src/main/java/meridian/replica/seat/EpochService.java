@@ -232,7 +232,11 @@ final class EpochService {
         Committee committee = seat.committee();
         node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
         node.load().synced(guard.syncs().usualNanos());
-        node.timeouts().othersSync(node.health().quorumSyncNanos(committee.quorum(), tickedNanos));
+        node.timeouts()
+                .othersSync(
+                        node.health().quorumSyncNanos(committee.quorum(), tickedNanos),
+                        node.health().quorumSyncNanos(committee.size(), tickedNanos),
+                        tickedNanos);
         node.timeouts()
                 .measured(
                         committee.faults(),

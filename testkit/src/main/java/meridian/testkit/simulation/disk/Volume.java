@@ -21,6 +21,7 @@ public final class Volume {
     private final Dice dice;
     private final Folder root;
     private long longestSyncNanos = USUAL_SYNC.toNanos();
+    private long shortestSyncNanos = longestSyncNanos / 8;
     private long capacityBytes = UNLIMITED_BYTES;
     private boolean syncsFail;
     private long changes;
@@ -96,6 +97,12 @@ public final class Volume {
 
     public void slowSyncs(Duration longest) {
         longestSyncNanos = longest.toNanos();
+        shortestSyncNanos = longestSyncNanos / 8;
+    }
+
+    /// Every sync takes this long.
+    public void steadySyncs(Duration each) {
+        shortestSyncNanos = longestSyncNanos = each.toNanos();
     }
 
     /// Whether the device is full or failing, which excuses a process that stops.
@@ -125,7 +132,7 @@ public final class Volume {
     /// Returns how long the sync takes.
     long beginSync() {
         if (syncsFail) throw failure("Input/output error");
-        return dice.nextLong(longestSyncNanos / 8, longestSyncNanos + 1);
+        return dice.nextLong(shortestSyncNanos, longestSyncNanos + 1);
     }
 
     long freeBytes() {
