@@ -5,6 +5,7 @@ import java.util.List;
 import meridian.protocol.committee.Member;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
+import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.follower.Divergence;
 import meridian.replica.membership.Membership;
 import meridian.replica.membership.RulesVersion;
@@ -59,16 +60,19 @@ public record Alarm(Code code, String detail) {
                     seen.name() + " has a heap of " + heap + " MiB, and the banks may grow the state until it needs "
                             + totals.heapNeededMebibytes() + "; restart it"));
         }
-        String obstacle = seen.catchup().auditObstacle();
-        if (obstacle != null)
-            alarms.add(
-                    new Alarm(Code.AUDIT_STUCK, seen.name() + " cannot audit the blocks that it skipped: " + obstacle));
+        alarms.addAll(ofAudit(seen.name(), seen.catchup()));
         String storeFailure = seen.catchup().storage().storeFailure();
         if (storeFailure != null)
             alarms.add(new Alarm(Code.STORE_FAILING, "the object store of " + seen.name() + ": " + storeFailure));
         // A node that is catching up passes through old rosters, whose troubles may be long over.
         if (seen.membership() != null && seen.catchup().current()) alarms.addAll(inState(seen.membership()));
         return List.copyOf(alarms);
+    }
+
+    public static List<Alarm> ofAudit(String name, CatchupStatus catchup) {
+        String obstacle = catchup.auditObstacle();
+        if (obstacle == null) return List.of();
+        return List.of(new Alarm(Code.AUDIT_STUCK, name + " cannot audit the blocks that it skipped: " + obstacle));
     }
 
     /// A node cannot tell whether the ledger is ahead or its own clock is behind, and either needs a person.

@@ -2,6 +2,7 @@ package meridian.testkit.catchup;
 
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static meridian.node.monitor.Alarm.ofAudit;
 import static meridian.testkit.catchup.Stories.advance;
 import static meridian.testkit.catchup.Stories.busy;
 import static meridian.testkit.catchup.Stories.plan;
@@ -16,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import meridian.node.monitor.Alarm.Code;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -62,6 +64,7 @@ class AuditedBlocksTest {
         consortium.awaitCaughtUp(watcher);
         consortium.await(
                 "an obstacle", () -> watcher.replica().catchup().status().auditObstacle() != null);
+        assertEquals(List.of(Code.AUDIT_STUCK), shownAlarms());
         assertEquals(1, requireNonNull(unaudited()).first());
         long skipped = requireNonNull(unaudited()).last();
         assertTrue(skipped > 100 && skipped <= watcher.height(), skipped + " of " + height);
@@ -75,6 +78,7 @@ class AuditedBlocksTest {
         consortium.runFor(ofSeconds(5));
 
         assertNull(unaudited());
+        assertEquals(List.of(), shownAlarms());
         assertTrue(inspected.nextClearBit(1) > skipped, () -> "it never checked height " + inspected.nextClearBit(1));
     }
 
@@ -277,6 +281,12 @@ class AuditedBlocksTest {
 
     private @Nullable HeightRange unaudited() {
         return watcher.replica().catchup().status().unaudited();
+    }
+
+    private List<Code> shownAlarms() {
+        return ofAudit(watcher.name(), watcher.replica().catchup().status()).stream()
+                .map(shown -> shown.code())
+                .toList();
     }
 
     private @Nullable Alarm alarm() {

@@ -315,23 +315,6 @@ class RunAgainTest {
         }
     }
 
-    @Test
-    void aWatcherThatCannotAuditWhatItSkippedRaisesAnAlarm() throws Exception {
-        Path settings = cluster().settingsOf(cluster().node("watcher-1"));
-        byte[] usual = Files.readAllBytes(settings);
-        run("down watcher-1");
-        DurableFiles.deleteTree(NodeSettings.read(settings).data());
-        Files.write(settings, Json.toBytes(Json.parse(usual).asObject().put("opening_balances", "absent")));
-        try {
-            run("start watcher-1");
-            awaitHealth("watcher-1", "audit_stuck");
-        } finally {
-            Files.write(settings, usual);
-            run("down watcher-1");
-            run("start watcher-1");
-        }
-    }
-
     private static void awaitHealth(String name, String code) throws Exception {
         Entry node = cluster().node(name);
         try (var http = new ClusterHttp(cluster())) {
