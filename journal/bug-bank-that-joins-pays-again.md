@@ -8,8 +8,7 @@ case A the message gave the member id `Oak` beside its BIC. In case B a row had 
 **Cause.** An agent's first bank depended on the present roster. A name that the roster lacked was passed over, and came
 first once its bank had joined.
 
-**Fix.** Case B is fixed: such a row [holds the payment back](bug-old-roster-pays-again.md), so B01 does not pay. Case A is
-open: the history does not say when a bank's name came to stand for it.
+**Fix.** The bank that pays [claims the agent on the ledger](bug-moved-debtor.md), as the message spells it. No roster but that
+of the genesis goes into that, so a bank that joins finds the claim like any other.
 
-**Test.** B: `AgentHistoryTest.aFirstBankThatTheRosterLacksHoldsThePaymentBack`. A, a known bug:
-`KnownHistoryGapsTest.aBankThatJoinsDoesNotTakeOverAMessageThatGaveItsName`.
+**Test.** `OneBankPerMessageTest.noChangeOfTheDirectoryGivesAPaidMessageToAnotherBank` and `AgentTest`.

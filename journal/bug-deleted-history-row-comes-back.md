@@ -6,9 +6,9 @@
 reloaded. The row was written back as the earliest, and the agent's payments stayed `PDNG`. No money moves wrongly.
 It works if one also reloads between the correction and the deletion.
 
-**Cause.** `DirectoryFile.load` puts what the process remembers before the directory's present rows. That is how it
-restores a lost history, and it cannot tell a lost row from a deleted one.
+**Cause.** `DirectoryFile.load` put what the process remembered before the directory's present rows. That was how it
+restored a lost history, and it could not tell a lost row from a deleted one.
 
-**Fix.** Open.
+**Fix.** The history is gone. A row counts only once a bank [has paid or rejected under it](bug-moved-debtor.md), so there is nothing to delete.
 
-**Test.** `KnownHistoryGapsTest.oneReloadUndoesAMistakenRowThatWasCorrectedAndDeleted`, a known bug.
+**Test.** `OneBankPerMessageTest.aMistakenRowThatWasLoadedLeavesNoTrace`.

@@ -7,24 +7,79 @@ paid it again at the new bank. When a creditor moved, `submit` showed the new ac
 
 **Cause.** Ids belong to banks, and both the paying bank and the printed accounts came from today's directory.
 
-**Fix.** Only the first bank that a debtor's agent stood for pays or rejects its transactions. Every process that reads
-the directory keeps each agent's banks in `directory-history.csv`, so nobody has to declare a move. After one, the former
-bank answers from its ids and pays nothing new, and every other bank says `PDNG`. A new payment gives the new bank's name
-in `DbtrAgt`, which no directory has ever mapped to the former bank. No bank rejects what may be another's, so an unknown
-debtor's agent is `PDNG` too. A gateway returns the stored accounts where they differ, and `submit` prints those.
+## The principle
 
-**Test.** `MovedDebtorsTest`, `AgentHistoryTest`, `HeldIdsTest`, and three tests of `IsoApiTest`.
+A transaction is paid once only if a single bank can ever pay it. A new bank whose directory never had the former one
+sees exactly what it would see if the agent were new, so no file at one bank can hold that fact. It must follow from the
+message and the genesis, or be on the ledger.
 
-**Cost.** An agent that moves must add its new bank's name to its messages, until the operators drop the former row. A
-wrong row that was loaded counts as a former bank. A directory with new agents is refused if the history cannot be written.
+## Fix
 
-**Failed.** `submit` first asked every bank of its folder, and paid at the new one if none had the transaction. That gave
-four more bugs, since a read cannot show that an id will stay unused, and did nothing for the new bank's own gateway.
+The key is the `Agent`: the three identifiers of `DbtrAgt` as the message spells them, normalised as the content is. No
+directory or roster goes into it. An agent that names a founder is that founder's. Any other belongs to the one bank that
+wins a `Claim`: it opens an empty account whose number is a hash of the agent, and then sends each other bank's account of
+that number a transfer that cannot be covered. `unknown_payee` from all of them wins. This needs no new rule, so it works
+on every ledger at once, and old blocks replay as before. The `Settler` applies it, so it covers `/v1/pacs.008`,
+`submit` and a spare alike. A bank that does not hold the agent uses no id up, and reports no rejection.
 
-**Not chosen.** Paying at the new bank whatever is dated after the move. A resend may have a new `CreDtTm`, a settlement
-date is optional, and banks reload at different times. Having the former bank give up each id first needs both banks'
-tokens for every later payment.
+A gateway returns the stored accounts where they differ, and `submit` prints those. After a move `submit` asks the
+folder's other banks for their word, but nothing is paid on it. `cancel` speaks of one bank's id, and becomes `RJCT` only at
+the bank that holds the agent. `verify-message` and statements go by the receipt and the feed, and never read the register.
 
-**Still open.** A bank whose directory never listed the agent at its former bank, and that was not given the history,
-pays again (`KnownGatewayGapsTest`). All that it can see is as if the agent were new. A register of agents on the ledger
-would close that, at the price of a new version of the rules.
+## Why it is complete
+
+1. The same content has the same agent, since the agent is a coarser function of the same texts.
+2. Whether an agent names a founder depends on the genesis alone, which all banks share. Then only that founder settles.
+3. Otherwise suppose that A and B both won, and A's mark was opened first. B's tests of all banks in a roster that was
+   confirmed after its own opening came after that opening, or they would have been declined for the payer. A was in that
+   roster, since it had opened an account. An account never ceases to exist, and a closed or frozen one gives another
+   reason than `unknown_payee`. So B lost.
+4. A victory is a cancelled id of the bank, so a spare, a wiped gateway and a restored one all learn it from the ledger.
+5. Within one bank, the id is used once.
+
+It assumes that the banks that settle run this code, and that a caller of `/v1/pacs.008/transactions` names the agent, as
+`submit` does. A bank can always spend its own money twice by other means. A ceremony that voids a claim voids every payment after it too.
+
+## What earlier releases paid
+
+They made no claims. Their directories could not override a bank's name or its BIC in the roster, so step 2 holds for them,
+unless a founder's BIC has changed. For the rest, the only record outside the old blocks is the directories. So each bank's
+gateway puts its own on the ledger at the upgrade (`Inheritance`), overridden rows included: a public mark for each
+identifier that stood for it, and a private id for each that stood for another bank. Either defeats a claim. An agent with
+two banks is then settled by neither, and each still answers `ACSC` for what it has paid.
+
+This assumes that the former bank is in the directory with which the new bank's gateway upgrades its folder, or that the former
+bank's gateway upgrades its folder with that row before the new bank claims.
+
+**Still open** is the case in which neither holds, as when the agent moved under 2.0.0 and every directory has forgotten it
+(`UpgradedDebtorsTest.norDoesItPayIfNoDirectoryHadTheFormerBankAtTheUpgrade`). 2.0.0 would have paid that resend again too.
+Only the former bank's ids and the old blocks know of the payment, and the new bank may read neither. A cure needs an index
+of all banks' old ids at the nodes, with proofs of absence, from blocks that may be pruned. Or it holds back every agent
+that does not name a founder, on every upgraded ledger and for ever. Neither was built.
+
+**Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
+
+## Cost
+
+- An agent that moves must add its new bank's name to its messages, for good.
+- An agent's first payment waits for two more certificates and a confirmed roster. It adds one account, and up to five declined
+  transfers for each other bank. Each later request looks one id up for each agent. A founder's name costs nothing.
+- An upgrade adds an operation for each agent's row, and one more, at each bank.
+- A lying bank can open a mark first, and so hold back an agent that does not name a founder. The mark shows who did it, no money
+  moves, and another spelling gets past it.
+
+## Failed
+
+`submit` first asked every bank of its folder, and paid at the new one if none had the transaction. That gave four more
+bugs, since a read cannot show that an id will stay unused, and did nothing for the new bank's own gateway.
+
+Then every process kept each agent's banks in `directory-history.csv`. That gave
+[four](bug-upgrade-leaves-paid-message-to-former-bank.md) [more](bug-bank-that-joins-pays-again.md)
+[bugs](bug-old-roster-pays-again.md) [still](bug-deleted-history-row-comes-back.md), and did nothing for a bank that
+lacked the file. Its answer depended on the roster, and on a file that could be lost, split or edited.
+
+## Not chosen
+
+Paying only for agents that name a founder needs no register, but stops every debtor that the directory maps. A register
+as a new kind of operation needs a version of the rules, which a ledger may never switch to. Going by the message's
+date fails, since a resend may have a new `CreDtTm` and a settlement date is optional.

@@ -8,10 +8,7 @@ there while the node and gateway were down, and paid the message again when they
 **Cause.** With no one to ask, `submit` used the roster of the genesis. `AgentHistory.firstBankOf` skipped a row whose bank
 the roster lacked, so the founder looked like the first bank.
 
-**Fix.** The earliest row counts even if the roster lacks its bank. The transaction is then neither paid nor rejected: it
-stays `PDNG` with `ask_former_bank`.
+**Fix.** `submit` no longer decides who may pay. The gateway [claims the agent on the ledger](bug-moved-debtor.md), and tests every
+bank of a roster that a quorum confirms after its mark is open.
 
-**Test.** `AgentHistoryTest.aFirstBankThatTheRosterLacksHoldsThePaymentBack`. It replaces
-`aBankThatTheLedgerLacksHasPaidNothing`, which asserted the skip.
-
-**Cost.** A misspelt bank in an agent's earliest row holds its payments until the row is deleted from the history.
+**Test.** `OneBankPerMessageTest`.

@@ -6,9 +6,12 @@
 paid message was `PDNG debtor_moved`. Cancelled at the former bank, as the manual advises, it was `RJCT`, and its
 replacement paid the invoice twice. The agent's new payments were held too.
 
-**Cause.** `Directory.agents` makes up a history at the first start, with the main file before its changes, and only the
-first bank is taken to have paid. But 2.0.0 paid at whichever bank the directory gave.
+**Cause.** `Directory.agents` made up a history at the first start, with the main file before its changes, and only the
+first bank was taken to have paid. But 2.0.0 paid at whichever bank the directory gave.
 
-**Fix.** Open. Turning the order round is no cure, since either bank may have paid under 2.0.0.
+**Fix.** The history is gone. At the upgrade each bank [records on the ledger](bug-moved-debtor.md#what-earlier-releases-paid)
+every bank that its directory gives an agent. One that had two is paid and rejected by neither, and each answers for what it paid.
 
-**Test.** `KnownHistoryGapsTest.anUpgradeDoesNotLeaveAPaidMessageToTheFormerBank`, a known bug.
+**Test.** `UpgradedDebtorsTest.aBankNeitherPaysNorRejectsForAnAgentThatAnotherHadBeforeTheUpgrade`.
+
+**Cost.** That agent's new payments must name their bank.

@@ -34,6 +34,7 @@ import meridian.gateway.api.Rehearsal;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
@@ -113,7 +114,9 @@ public final class GatewayProcess implements AutoCloseable {
         var opening = new ArrayList<Future<Map<Token, Caller>>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
-                Tenant tenant = admit(bank, host.open(config), directory, requireNonNull(saltKeys.get(bank)), metrics);
+                Inheritance inheritance = Inheritance.in(data.resolve(bank.bank()), directory);
+                Tenant tenant = admit(
+                        bank, host.open(config), directory, inheritance, requireNonNull(saltKeys.get(bank)), metrics);
                 var own = new LinkedHashMap<Token, Caller>();
                 for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
                 api.serve(own);
@@ -169,9 +172,16 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     private Tenant admit(
-            HostedBank bank, HostedGateway hosted, DirectoryFile directory, SaltKeys saltKeys, Metrics metrics) {
+            HostedBank bank,
+            HostedGateway hosted,
+            DirectoryFile directory,
+            Inheritance inheritance,
+            SaltKeys saltKeys,
+            Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        return new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
+        inheritance.recordSoon(hosted.gateway());
+        return new Tenant(
+                bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, inheritance, saltKeys, metrics);
     }
 
     private static GatewayConfig configure(

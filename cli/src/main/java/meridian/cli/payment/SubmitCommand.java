@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
@@ -20,8 +22,8 @@ import meridian.cli.consortium.KnownRoster;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.gateway.iso.Document.Unhandled;
-import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,16 +92,16 @@ public final class SubmitCommand implements Subcommand {
             OutputFiles.requireWritable(reportFile);
             xml.keepSalts();
         }
-        if (xml != null) noteMovedDebtor(xml, spellings);
         var table = new TransferTable(transfers, dryRun, certificate);
         var reported = new ArrayList<Answer>();
         var submission = new Submission(transfers, Duration.ofSeconds(timeoutSeconds), (answer, row) -> {
             table.print(answer, row);
+            if (xml != null) xml.noteMovedDebtor(answer, row);
             if (reportFile != null) reported.add(answer);
         });
         try {
             if (dryRun) submission.rehearse();
-            else send(submission, cluster);
+            else send(submission, xml, cluster, roster);
             Terminal.out().flush();
         } catch (OutputFailure e) {
             throw dryRun ? e : e.advising("rows may have been paid, so submit the file again for their outcomes");
@@ -117,7 +119,7 @@ public final class SubmitCommand implements Subcommand {
         if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         try (var in = new BufferedInputStream(Files.newInputStream(file))) {
             if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
-            Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster, dryRun);
+            Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster);
             return TransferXml.of(TransferXml.parse(file, in), translator, spellings);
         }
     }
@@ -157,20 +159,19 @@ public final class SubmitCommand implements Subcommand {
                 + messages.getFirst().id() + others;
     }
 
-    private void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
+    private void send(Submission submission, @Nullable TransferXml xml, Cluster cluster, Roster roster)
+            throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            submission.run(bank -> new BankGateway(cluster, http, bank, certificate.await()));
+            Function<String, BankGateway> gateways = bank -> new BankGateway(cluster, http, bank, certificate.await());
+            if (xml != null) {
+                var inFolder = new TreeMap<Integer, BankGateway>();
+                for (Bank bank : roster.banks()) {
+                    if (!cluster.gatewaysOf(bank.name()).isEmpty())
+                        inFolder.put(bank.index(), gateways.apply(bank.name()));
+                }
+                xml.consult(new FormerBanks(inFolder));
+            }
+            submission.run(gateways);
         }
-    }
-
-    private static void noteMovedDebtor(TransferXml xml, Spellings spellings) {
-        xml.payments().stream()
-                .filter(Payment::hasMovedDebtor)
-                .findFirst()
-                .ifPresent(moved -> Terminal.note(
-                        "the debtor %s has moved from %s, which alone answers for its earlier messages; a new payment must also give the new bank's name as the MmbId of its DbtrAgt"
-                                .formatted(
-                                        moved.transaction().debtor().describe(),
-                                        spellings.banks().get(moved.payerBank()))));
     }
 }

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,9 +16,12 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
+import meridian.cli.Terminal;
 import meridian.cli.csv.Spellings;
+import meridian.cli.payment.FormerBanks.Said;
 import meridian.client.Answer;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
@@ -45,6 +49,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// A file of pacs.008 messages, read as a gateway would read it.
 final class TransferXml implements PaymentFile {
     private static final int MAX_TRANSACTIONS = 1_000_000;
+    private static final Duration QUESTION_WAIT = Duration.ofSeconds(5);
     private static final int SNIFFED_BYTES = 512;
     private static final int TYPICAL_INSTRUCTION_BYTES = 192;
 
@@ -58,7 +63,12 @@ final class TransferXml implements PaymentFile {
     /// The accounts of the rows that an earlier directory had paid from or to others.
     private final Map<Integer, Extras> storedAccounts = new ConcurrentHashMap<>();
 
+    /// Of the rows whose debtor's agent the directory lacks, the bank that has a word on them.
+    private final Map<Integer, Integer> unlisted = new HashMap<>();
+
+    private FormerBanks formerBanks = FormerBanks.NONE;
     private volatile boolean keepsSalts;
+    private boolean hasNotedMove;
 
     private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings) {
         this.unhandled = unhandled;
@@ -85,12 +95,15 @@ final class TransferXml implements PaymentFile {
     }
 
     private Instruction instructionFor(int bank, int row) {
-        Instruction read = payments.get(row).instruction();
-        return bankOf(row) == bank ? read : read.atAnotherBank(bankOf(row) >= 0);
+        Payment payment = payments.get(row);
+        return bankOf(row) == bank
+                ? payment.instructionAt(bank)
+                : payment.instruction().atAnotherBank(bankOf(row) >= 0);
     }
 
     private int bankOf(int row) {
-        return payments.get(row).payerBank();
+        int listed = payments.get(row).payerBank();
+        return listed >= 0 ? listed : unlisted.getOrDefault(row, listed);
     }
 
     /// Whether the file begins with a tag. Byte order marks and the zeros of UTF-16 are passed over with the spaces.
@@ -106,9 +119,8 @@ final class TransferXml implements PaymentFile {
     }
 
     /// Identifiers are looked up in the directory beside the genesis.
-    static Translator translator(Path genesisFile, Genesis genesis, Roster roster, boolean isDryRun) {
-        Path file = genesisFile.resolveSibling(Directory.NAME);
-        Directory directory = isDryRun ? Directory.preview(file, roster) : Directory.read(file, roster);
+    static Translator translator(Path genesisFile, Genesis genesis, Roster roster) {
+        Directory directory = Directory.read(genesisFile.resolveSibling(Directory.NAME), roster);
         return new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
     }
 
@@ -182,36 +194,73 @@ final class TransferXml implements PaymentFile {
 
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
+        int bank = bankOf(rows[0]);
+        var said = new ArrayList<>(post(gateway, rows, row -> instructionFor(bank, row), turn, wait));
+        int[] inDoubt = IntStream.range(0, rows.length)
+                .filter(i -> FormerBanks.mayKnowBetter(said.get(i).answer()))
+                .toArray();
+        askAround(bank, Arrays.stream(inDoubt).map(i -> rows[i]).toArray())
+                .forEach((at, found) -> said.set(inDoubt[at], found.said()));
+        for (int i = 0; i < rows.length; i++) {
+            Extras extras = said.get(i).extras();
+            if (keepsSalts && !extras.salt().isEmpty()) salts.set(rows[i], extras.salt());
+            if (!extras.to().isEmpty()) storedAccounts.put(rows[i], extras);
+        }
+        return said.stream().map(Said::answer).toList();
+    }
+
+    /// Call it before sending.
+    void consult(FormerBanks banks) throws InterruptedException {
+        formerBanks = banks;
+        int[] unknown =
+                IntStream.range(0, size()).filter(row -> bankOf(row) < 0).toArray();
+        for (int first = 0; first < unknown.length; first += BankGateway.MAX_PER_REQUEST) {
+            int[] rows =
+                    Arrays.copyOfRange(unknown, first, Math.min(unknown.length, first + BankGateway.MAX_PER_REQUEST));
+            askAround(-1, rows).forEach((at, found) -> unlisted.put(rows[at], found.bank()));
+        }
+    }
+
+    private Map<Integer, FormerBanks.Found> askAround(int asked, int[] rows) throws InterruptedException {
+        if (rows.length == 0) return Map.of();
+        IntFunction<Instruction> question =
+                row -> payments.get(row).instruction().asQuestion(Obstacle.FOREIGN_ACCOUNT);
+        return formerBanks.find(asked, gateway -> post(gateway, rows, question, null, QUESTION_WAIT));
+    }
+
+    private List<Said> post(
+            BankGateway gateway, int[] rows, IntFunction<Instruction> instructions, @Nullable Turn turn, Duration wait)
+            throws InterruptedException {
         int[] sent = withFirstTwins(rows);
-        List<Answer> answers = post(gateway, bankOf(rows[0]), sent, turn, wait);
+        var extras = new ArrayList<Extras>(sent.length);
+        List<Answer> answers = gateway.send(
+                body(sent, instructions), turn, wait, outcomes -> InstructionJson.readExtras(outcomes, extras::add));
         return Arrays.stream(rows)
-                .mapToObj(row -> answers.get(Arrays.binarySearch(sent, row)))
+                .map(row -> Arrays.binarySearch(sent, row))
+                .mapToObj(at -> new Said(answers.get(at), extras.get(at)))
                 .toList();
     }
 
-    private List<Answer> post(BankGateway gateway, int bank, int[] rows, Turn turn, Duration wait)
-            throws InterruptedException {
-        BankGateway.Body body = body(bank, rows);
-        return gateway.send(body, turn, wait, outcomes -> {
-            var next = Arrays.stream(rows).iterator();
-            InstructionJson.readExtras(outcomes, extras -> {
-                int row = next.nextInt();
-                if (bankOf(row) != bank) return;
-                if (keepsSalts && !extras.salt().isEmpty()) salts.set(row, extras.salt());
-                if (!extras.to().isEmpty()) storedAccounts.put(row, extras);
-            });
-        });
-    }
-
-    private BankGateway.Body body(int bank, int[] rows) {
+    private BankGateway.Body body(int[] rows, IntFunction<Instruction> instructions) {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
             for (int row : rows)
-                InstructionJson.write(json, instructionFor(bank, row), spellings::format, spellings.decimals());
+                InstructionJson.write(json, instructions.apply(row), spellings::format, spellings.decimals());
             json.writeEndArray();
         }
         return new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
+    }
+
+    /// Says once what to do about it.
+    void noteMovedDebtor(Answer answer, int row) {
+        boolean hasMoved = answer.reason().equals(Obstacle.DEBTOR_MOVED.label())
+                || answer.reason().equals(Obstacle.ASK_FORMER_BANK.label());
+        if (!hasMoved || hasNotedMove) return;
+        hasNotedMove = true;
+        Terminal.note("the debtor " + payments.get(row).transaction().debtor().describe()
+                + " has had another bank, which may have paid its messages; a new payment must also give the present"
+                + " bank's name as the MmbId of its DbtrAgt");
     }
 
     /// Call it before sending, if a report will be written.

@@ -87,7 +87,7 @@ final class IsoRoutes {
         return settler(call)
                 .settle(foreign, Rejecting.ALL, null, call.await(), call.writeTimeout())
                 .thenCompose(found -> {
-                    if (found.stream().anyMatch(Settlement::mayBePaid)) {
+                    if (found.stream().anyMatch(IsoRoutes::isOwn)) {
                         return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
                     }
                     if (found.stream().noneMatch(each -> each.answer().status().isOpen()))
@@ -95,6 +95,11 @@ final class IsoRoutes {
                     throw new UnavailableException(
                             "a debtor is at another bank, and this one cannot tell yet whether it has paid");
                 });
+    }
+
+    /// Whether this bank has a word on a transaction whose debtor the directory has at another.
+    private static boolean isOwn(Settlement found) {
+        return !found.answer().status().isOpen() && !found.answer().reason().equals(Obstacle.FOREIGN_ACCOUNT.label());
     }
 
     /// The caller has its own directory, which it can correct.
@@ -135,6 +140,7 @@ final class IsoRoutes {
         return new Settler(
                 call.gateway(),
                 call.tenant().saltKeys(),
+                call.tenant().inheritance(),
                 System::nanoTime,
                 call.request().thread());
     }

@@ -159,7 +159,7 @@ final class Content {
     }
 
     /// A system on the way may have wrapped a line, or changed how an accent or a space is encoded.
-    private static String normalised(String text) {
+    static String normalised(String text) {
         char last = ' ';
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);

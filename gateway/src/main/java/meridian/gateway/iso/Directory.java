@@ -1,6 +1,5 @@
 package meridian.gateway.iso;
 
-import static java.util.Objects.requireNonNull;
 import static meridian.gateway.iso.Identifiers.compact;
 import static meridian.gateway.iso.Identifiers.fullBic;
 
@@ -10,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import meridian.gateway.iso.AgentHistory.Entry;
+import meridian.gateway.iso.Inheritance.Listing;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
@@ -27,7 +26,6 @@ public final class Directory {
     private final DirectoryRows rows;
     private final DirectoryRows changes;
     private final List<Known> banks;
-    private final AgentHistory history;
     private final Map<String, Integer> indexes = new HashMap<>();
     private final Map<String, Integer> bics = new HashMap<>();
     private final Map<String, String> members = new HashMap<>();
@@ -41,14 +39,13 @@ public final class Directory {
     }
 
     Directory(DirectoryRows rows, DirectoryRows changes, Roster roster) {
-        this(rows, changes, Known.in(roster), AgentHistory.NONE);
+        this(rows, changes, Known.in(roster));
     }
 
-    private Directory(DirectoryRows rows, DirectoryRows changes, List<Known> banks, AgentHistory history) {
+    private Directory(DirectoryRows rows, DirectoryRows changes, List<Known> banks) {
         this.rows = rows;
         this.changes = changes;
         this.banks = banks;
-        this.history = history;
         for (int index = 0; index < banks.size(); index++) {
             Known bank = banks.get(index);
             indexes.put(bank.name, index);
@@ -66,16 +63,11 @@ public final class Directory {
         listedBics.forEach((bic, bank) -> bics.put(bic, bankNamed(bank)));
     }
 
-    /// Reads the main file and the changes beside it, and adds their agents to the history. None of these need exist.
+    /// Reads the main file and the changes beside it. Neither need exist.
     ///
     /// @throws Invalid naming the row that is wrong, or whose bank the roster lacks
     public static Directory read(Path file, Roster roster) {
-        return DirectoryFile.forCommand(file, true).reload(roster);
-    }
-
-    /// The same for a caller that pays nothing, so it leaves the history as it is.
-    public static Directory preview(Path file, Roster roster) {
-        return DirectoryFile.forCommand(file, false).reload(roster);
+        return DirectoryFile.forCommand(file).reload(roster);
     }
 
     /// The same for checking a receipt offline, where no roster is proven. Any further bank that the files name gets an
@@ -93,7 +85,7 @@ public final class Directory {
                 .distinct()
                 .filter(name -> read.bankNamed(name) < 0)
                 .forEach(name -> banks.add(new Known(name, null)));
-        return new Directory(read.rows, read.changes, banks, AgentHistory.NONE);
+        return new Directory(read.rows, read.changes, banks);
     }
 
     /// With no file, it knows the banks' names and the BICs in the roster.
@@ -103,36 +95,26 @@ public final class Directory {
 
     Directory under(Roster newer) {
         List<Known> known = Known.in(newer);
-        return known.equals(banks) ? this : new Directory(rows, changes, known, history);
+        return known.equals(banks) ? this : new Directory(rows, changes, known);
     }
 
-    Directory with(AgentHistory longer) {
-        return new Directory(rows, changes, banks, longer);
-    }
-
-    AgentHistory history() {
-        return history;
-    }
-
-    /// What this directory alone shows of the past: the main file was in force before its changes. A row that
-    /// contradicts the roster may never have been.
-    AgentHistory agents() {
-        Stream<Entry> own = banks.stream()
-                .filter(bank -> bank.bic != null)
-                .filter(bank -> bankWithBic(requireNonNull(bank.bic)) >= 0)
-                .map(bank -> new Entry(new AgentHistory.Key(true, fullBic(requireNonNull(bank.bic))), bank.name));
-        return AgentHistory.together(Stream.concat(own, agentsOf(rows))).then(AgentHistory.together(agentsOf(changes)));
-    }
-
-    private Stream<Entry> agentsOf(DirectoryRows layer) {
-        return layer.agents().stream()
-                .filter(agent -> !agent.bank().isEmpty() && (agent.isBic() || bankNamed(agent.identifier()) < 0))
-                .map(agent -> new Entry(new AgentHistory.Key(agent.isBic(), agent.identifier()), agent.bank()));
-    }
-
-    /// See [AgentHistory]. Negative if the party's agent has never been known, or the roster lacks its first bank.
-    int firstBankOf(Message.Party party) {
-        return history.firstBankOf(party, this::bankNamed);
+    /// Every bank that the roster or any row, overridden or not, gives an agent. A branch that only the changes list
+    /// stood for its head office before.
+    List<Listing> listings() {
+        var listings = new ArrayList<Listing>();
+        for (Known bank : banks) {
+            if (bank.bic != null) listings.add(new Listing(Agent.withBic(bank.bic), bank.name));
+        }
+        var unchanged = new Directory(rows, DirectoryRows.NONE, banks);
+        for (List<DirectoryRows.Agent> some : List.of(rows.agents(), changes.overridden(), changes.agents())) {
+            for (DirectoryRows.Agent row : some) {
+                Agent identifier = row.isBic() ? Agent.withBic(row.identifier()) : Agent.withMemberId(row.identifier());
+                if (!row.bank().isEmpty()) listings.add(new Listing(identifier, row.bank()));
+                int before = row.isBic() ? unchanged.bankWithBic(row.identifier()) : -1;
+                if (before >= 0) listings.add(new Listing(identifier, banks.get(before).name));
+            }
+        }
+        return listings;
     }
 
     /// A branch's BIC that is not listed stands for its head office. Negative if unknown.

@@ -23,26 +23,23 @@ public final class DirectoryFile {
 
     private final DirectoryIndex main;
     private final DirectoryIndex changes;
-    private final HistoryFile history;
-    private final boolean isForPaying;
     private final AtomicReference<@Nullable Directory> current = new AtomicReference<>();
+    private volatile @Nullable Directory first;
     private volatile String whyNone = "the directory is being indexed";
 
-    private DirectoryFile(Path file, Path spareFolder, boolean isForPaying) {
+    private DirectoryFile(Path file, Path spareFolder) {
         main = new DirectoryIndex(file, false, spareFolder);
         changes = new DirectoryIndex(file.resolveSibling(Directory.CHANGES), true, spareFolder);
-        history = new HistoryFile(file, spareFolder);
-        this.isForPaying = isForPaying;
     }
 
     /// Returns at once, and builds a missing index meanwhile, so that other payments need not wait for it. A process
     /// starts from a roster that may be older than the file, so a bank that it lacks is no mistake yet. Nor does a
     /// column too many keep its banks from paying.
     ///
-    /// @param spareFolder for an index and the history, if the file's own folder cannot be written
+    /// @param spareFolder for an index, if the file's own folder cannot be written
     /// @throws Invalid naming the row that is wrong
     public static DirectoryFile open(Path file, Path spareFolder, Roster atStart) {
-        var opened = new DirectoryFile(file, spareFolder, true);
+        var opened = new DirectoryFile(file, spareFolder);
         Consumer<String> warn = doubt -> LOG.log(Level.WARNING, doubt);
         if (opened.load(atStart, warn, DirectoryIndex::rowsAtHand) != null) return opened;
         LOG.log(Level.INFO, "indexing " + file + "; pacs.008 gets 503 until that is done");
@@ -60,37 +57,27 @@ public final class DirectoryFile {
 
     /// Takes rows of banks that the roster lacks.
     static Directory readUnchecked(Path file, Roster roster) {
-        return requireNonNull(forCommand(file, false).load(roster, _ -> {}, DirectoryIndex::rows));
+        return requireNonNull(forCommand(file).load(roster, _ -> {}, DirectoryIndex::rows));
     }
 
     /// One user may have several ledgers, so each directory has a spare folder of its own.
-    static DirectoryFile forCommand(Path file, boolean isForPaying) {
+    static DirectoryFile forCommand(Path file) {
         String own = "" + UUID.nameUUIDFromBytes(("" + file.toAbsolutePath().normalize()).getBytes(UTF_8));
-        return new DirectoryFile(
-                file, Path.of(System.getProperty("user.home"), ".cache", "meridian", own), isForPaying);
+        return new DirectoryFile(file, Path.of(System.getProperty("user.home"), ".cache", "meridian", own));
     }
 
     /// Throws [UnavailableException] until the files have been read.
     public Directory under(Roster roster) {
-        Directory directory = current.updateAndGet(known -> known == null ? null : following(known, roster));
+        Directory directory = current.updateAndGet(known -> known == null ? null : known.under(roster));
         if (directory == null) throw new UnavailableException(whyNone);
         return directory;
     }
 
-    /// A roster can give a BIC to another bank.
-    private Directory following(Directory known, Roster roster) {
-        Directory newer = known.under(roster);
-        try {
-            return newer.equals(known) ? known : remembered(newer, known.history());
-        } catch (IOException | UncheckedIOException | MalformedException e) {
-            throw new UnavailableException("cannot keep " + HistoryFile.NAME + ": " + e);
-        }
-    }
-
-    /// Nothing is paid by a row before the history has it.
-    private Directory remembered(Directory directory, AgentHistory inUse) throws IOException {
-        AgentHistory seen = inUse.then(directory.agents());
-        return directory.with(isForPaying ? history.add(seen) : history.read().then(seen));
+    /// The first that this process has read. Throws [UnavailableException] until then.
+    Directory atStart() {
+        Directory directory = first;
+        if (directory == null) throw new UnavailableException(whyNone);
+        return directory;
     }
 
     /// Reads only what has changed of the large files. If it throws, the earlier table stays in use.
@@ -120,15 +107,14 @@ public final class DirectoryFile {
                     main.file() + " is missing; to empty the directory, leave its header");
             rows.check(main.file().toString(), changed, roster, doubts);
             changed.check(changes.file().toString(), DirectoryRows.NONE, roster, doubts);
-            Directory directory = remembered(
-                    new Directory(rows, changed, roster), inUse == null ? AgentHistory.NONE : inUse.history());
+            var directory = new Directory(rows, changed, roster);
+            if (inUse == null) first = directory;
             current.set(directory);
             return directory;
         } catch (MalformedException e) {
             throw new Invalid(409, "bad_directory", String.valueOf(e.getMessage()));
         } catch (IOException | UncheckedIOException e) {
-            throw new Invalid(
-                    409, "bad_directory", "cannot read " + main.file() + " and its changes, or keep its history: " + e);
+            throw new Invalid(409, "bad_directory", "cannot read " + main.file() + " and its changes: " + e);
         }
     }
 }

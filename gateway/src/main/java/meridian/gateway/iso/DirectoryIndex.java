@@ -67,7 +67,7 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
         return rows;
     }
 
-    static Path writableFolder(Path file, Path spareFolder) throws IOException {
+    private static Path writableFolder(Path file, Path spareFolder) throws IOException {
         Path own = file.toAbsolutePath().resolveSibling("");
         return Files.isWritable(own) ? own : Files.createDirectories(spareFolder);
     }

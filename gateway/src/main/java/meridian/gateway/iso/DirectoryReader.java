@@ -20,7 +20,7 @@ import meridian.protocol.operation.AccountId;
 final class DirectoryReader {
     static final String TWO_MEANINGS = "the identifier already stands for something else";
 
-    static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
+    private static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
     private static final int MAX_BANKS = 10_000;
 
     private final AccountSlots accounts;
@@ -31,6 +31,7 @@ final class DirectoryReader {
     private final List<Named> banks = new ArrayList<>();
     private final Map<String, Integer> bankPositions = new HashMap<>();
     private final Map<String, Agent> agents = new LinkedHashMap<>();
+    private final List<Agent> overridden = new ArrayList<>();
     private long accountCount;
 
     private DirectoryReader(AccountSlots accounts, boolean isChanges) {
@@ -49,6 +50,7 @@ final class DirectoryReader {
                 accounts,
                 reader.banks,
                 List.copyOf(reader.agents.values()),
+                reader.overridden,
                 reader.accountCount + reader.agents.size(),
                 unread);
     }
@@ -91,16 +93,13 @@ final class DirectoryReader {
         }
     }
 
-    static String agentIn(CsvInput.Row row, boolean isBic) {
-        return row.get("identifier", isBic ? Identifiers::checkedBic : Identifiers::unrounded);
-    }
-
     private void addAgent(CsvInput.Row row, boolean isBic, boolean removes) {
-        String identifier = agentIn(row, isBic);
+        String identifier = row.get("identifier", isBic ? Identifiers::checkedBic : Identifiers::unrounded);
         String bank =
                 banks.get(row.get("target", name -> positionOf(name, row)) - 1).bank();
         Agent earlier = agents.put(isBic + identifier, new Agent(isBic, identifier, removes ? "" : bank, row.number()));
         if (earlier != null && !isChanges && !earlier.bank().equals(bank)) throw row.failure(TWO_MEANINGS);
+        if (earlier != null && isChanges) overridden.add(earlier);
     }
 
     private void addAccount(CsvInput.Row row, String key, AccountId target, boolean removes) {

@@ -12,12 +12,20 @@ import meridian.protocol.wire.Writer;
 /// The rows of one directory file. They hold banks by name, so they stay true when another bank joins.
 ///
 /// @param accounts each value is an [AccountId#key] whose bank is a position in `banks`, counted from 1; or [#REMOVED]
+/// @param overridden the agents' rows for which the file has a later one
 /// @param count how many identifiers it has rows for
 /// @param unread says which columns were not read
-record DirectoryRows(AccountSlots accounts, List<Named> banks, List<Agent> agents, long count, List<String> unread) {
+record DirectoryRows(
+        AccountSlots accounts,
+        List<Named> banks,
+        List<Agent> agents,
+        List<Agent> overridden,
+        long count,
+        List<String> unread) {
     static final long REMOVED = -1;
     static final DirectoryRows NONE = new DirectoryRows(
             new AccountSlots(MemorySegment.ofArray(new long[(int) AccountSlots.bytesFor(0) / Long.BYTES])),
+            List.of(),
             List.of(),
             List.of(),
             0,
@@ -31,7 +39,15 @@ record DirectoryRows(AccountSlots accounts, List<Named> banks, List<Agent> agent
     /// A `bic` or `member` row.
     ///
     /// @param bank empty if the row removes the identifier
-    record Agent(boolean isBic, String identifier, String bank, long row) {}
+    record Agent(boolean isBic, String identifier, String bank, long row) {
+        private static void write(Writer out, Agent agent) {
+            out.bool(agent.isBic).text(agent.identifier).text(agent.bank).u64(agent.row);
+        }
+
+        private static Agent read(Reader in) {
+            return new Agent(in.bool(), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.u64());
+        }
+    }
 
     /// Unlike an IBAN, a bank's own account number means something only at that bank. An IBAN is its own key, and has
     /// no space.
@@ -71,12 +87,8 @@ record DirectoryRows(AccountSlots accounts, List<Named> banks, List<Agent> agent
     /// All but the accounts, which are in their file already.
     void writeRest(Writer out) {
         out.list(banks, (to, named) -> to.text(named.bank).u64(named.row))
-                .list(
-                        agents,
-                        (to, agent) -> to.bool(agent.isBic)
-                                .text(agent.identifier)
-                                .text(agent.bank)
-                                .u64(agent.row))
+                .list(agents, Agent::write)
+                .list(overridden, Agent::write)
                 .u64(count)
                 .list(unread, Writer::text);
     }
@@ -85,10 +97,8 @@ record DirectoryRows(AccountSlots accounts, List<Named> banks, List<Agent> agent
         return new DirectoryRows(
                 accounts,
                 in.list(Integer.MAX_VALUE, from -> new Named(from.text(MAX_TEXT_BYTES), from.u64())),
-                in.list(
-                        Integer.MAX_VALUE,
-                        from -> new Agent(
-                                from.bool(), from.text(MAX_TEXT_BYTES), from.text(MAX_TEXT_BYTES), from.u64())),
+                in.list(Integer.MAX_VALUE, Agent::read),
+                in.list(Integer.MAX_VALUE, Agent::read),
                 in.u64(),
                 in.list(Integer.MAX_VALUE, from -> from.text(MAX_TEXT_BYTES)));
     }

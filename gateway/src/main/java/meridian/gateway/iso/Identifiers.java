@@ -5,6 +5,8 @@ import java.util.regex.Pattern;
 
 /// The spellings of BICs, IBANs and banks' own numbers. The checks throw `IllegalArgumentException` with the reason.
 final class Identifiers {
+    static final int FULL_BIC_LENGTH = 11;
+
     private static final int SHORT_BIC_LENGTH = 8;
 
     private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}");
@@ -43,7 +45,7 @@ final class Identifiers {
 
     /// Of a full BIC. Anything else is returned as it is.
     static String headOffice(String bic) {
-        return bic.length() == SHORT_BIC_LENGTH + 3 ? fullBic(bic.substring(0, SHORT_BIC_LENGTH)) : bic;
+        return bic.length() == FULL_BIC_LENGTH ? fullBic(bic.substring(0, SHORT_BIC_LENGTH)) : bic;
     }
 
     static String compact(String text) {

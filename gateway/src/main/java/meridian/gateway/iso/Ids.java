@@ -16,10 +16,13 @@ final class Ids {
     /// @param identifiers a line for each
     /// @param place among its message's transactions that have these, from 1
     static UUID derived(String identifiers, int place) {
-        Hash hash = Sha256.of("pacs.008-id/1", out -> {
+        return derived(Sha256.of("pacs.008-id/1", out -> {
             for (String identifier : identifiers.split("\n", -1)) out.text(identifier);
             out.u32(place);
-        });
+        }));
+    }
+
+    static UUID derived(Hash hash) {
         // Version 8, so that it can never equal a UETR, which is version 4.
         return new UUID((hash.a() & ~0xF000L) | 0x8000L, (hash.b() & ~(1L << 62)) | Long.MIN_VALUE);
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param obstacle null if it can be sent as a transfer
 /// @param firstTwin if it is one of several [Twins], the id of the first
 /// @param identifiers if its id is the first that is derived from them, its identifiers, a line for each; else empty
+/// @param agent its debtor's, unless it is settled that this bank answers for it: see [AgentRegister]
 public record Instruction(
         UUID id,
         Hash content,
@@ -25,8 +26,9 @@ public record Instruction(
         long deadlineMs,
         @Nullable Obstacle obstacle,
         @Nullable UUID firstTwin,
-        String identifiers) {
-    /// Of a transaction that has no [Variants].
+        String identifiers,
+        @Nullable Agent agent) {
+    /// Of a transaction that has no [Variants], and is this bank's.
     public Instruction(
             UUID id,
             Hash content,
@@ -37,7 +39,7 @@ public record Instruction(
             @Nullable Obstacle obstacle,
             @Nullable UUID firstTwin,
             String identifiers) {
-        this(id, content, Variants.NONE, from, to, amount, deadlineMs, obstacle, firstTwin, identifiers);
+        this(id, content, Variants.NONE, from, to, amount, deadlineMs, obstacle, firstTwin, identifiers, null);
     }
 
     /// What settles it: a transfer, or with an obstacle a cancel.
@@ -56,13 +58,26 @@ public record Instruction(
     /// What a bank that does not pay this first twin sends in its place, to learn whose ids the later ones are.
     public Instruction atAnotherBank(boolean isPayerKnown) {
         Obstacle found = isPayerKnown ? Obstacle.PAID_BY_ANOTHER_BANK : Obstacle.UNKNOWN_PAYER_BANK;
-        return new Instruction(id, content, variants, null, null, amount, deadlineMs, found, firstTwin, identifiers);
+        return new Instruction(
+                id, content, variants, null, null, amount, deadlineMs, found, firstTwin, identifiers, null);
     }
 
-    /// What asks a bank whether it has paid this transaction of another's. It uses no id up.
-    Instruction asQuestion(Obstacle why) {
+    /// What asks a bank what has become of this transaction there. It pays nothing.
+    public Instruction asQuestion(Obstacle why) {
+        return new Instruction(id, content, variants, null, null, amount, deadlineMs, why, firstTwin, "", agent);
+    }
+
+    /// For the bank that answers for it.
+    Instruction asOwn() {
+        Obstacle own = obstacle == Obstacle.FOREIGN_ACCOUNT ? Obstacle.DEBTOR_MOVED : obstacle;
+        return new Instruction(id, content, variants, from, to, amount, deadlineMs, own, firstTwin, identifiers, null);
+    }
+
+    /// So that [Twins] does not reject it.
+    Instruction apartFromEarlierTwins() {
+        UUID first = isFirstTwin() ? id : null;
         return new Instruction(
-                id, content, variants, null, null, amount, deadlineMs, why, isFirstTwin() ? id : null, "");
+                id, content, variants, from, to, amount, deadlineMs, obstacle, first, identifiers, agent);
     }
 
     boolean isFirstTwin() {
@@ -70,6 +85,7 @@ public record Instruction(
     }
 
     Instruction with(Obstacle found) {
-        return new Instruction(id, content, variants, from, to, amount, deadlineMs, found, firstTwin, identifiers);
+        return new Instruction(
+                id, content, variants, from, to, amount, deadlineMs, found, firstTwin, identifiers, agent);
     }
 }

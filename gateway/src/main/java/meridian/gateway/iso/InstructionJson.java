@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import meridian.gateway.json.Bodies;
 import meridian.gateway.json.Fields;
 import meridian.gateway.json.Invalid;
@@ -41,7 +42,10 @@ public final class InstructionJson {
             "identifiers",
             "other_contents",
             "version",
-            "listed");
+            "listed",
+            "agent_bic",
+            "agent_member_id",
+            "agent_other_id");
 
     private InstructionJson() {}
 
@@ -124,6 +128,11 @@ public final class InstructionJson {
             json.writeStringProperty("identifiers", instruction.identifiers());
         }
         write(json, instruction.variants());
+        if (instruction.agent() instanceof Agent(String bic, String memberId, String otherId)) {
+            json.writeStringProperty("agent_bic", bic);
+            json.writeStringProperty("agent_member_id", memberId);
+            json.writeStringProperty("agent_other_id", otherId);
+        }
         json.writeEndObject();
     }
 
@@ -163,7 +172,14 @@ public final class InstructionJson {
                 fields.has("deadline_ms") ? fields.number("deadline_ms") : Operation.NO_DEADLINE,
                 obstacle,
                 fields.has("first_twin") ? Vocabulary.id(fields.text("first_twin")) : null,
-                fields.has("identifiers") ? fields.text("identifiers") : "");
+                fields.has("identifiers") ? fields.text("identifiers") : "",
+                agent(fields));
+    }
+
+    private static @Nullable Agent agent(Fields fields) {
+        if (!fields.has("agent_bic") && !fields.has("agent_member_id") && !fields.has("agent_other_id")) return null;
+        UnaryOperator<String> text = name -> fields.has(name) ? fields.text(name) : "";
+        return new Agent(text.apply("agent_bic"), text.apply("agent_member_id"), text.apply("agent_other_id"));
     }
 
     private static Hash content(String hex) {

@@ -22,10 +22,12 @@ public enum Obstacle {
     FIRST_TWIN_INVALID(0, "", false),
     /// It is another bank's, so this one only says whether it has paid it.
     FOREIGN_ACCOUNT(0, "", false),
-    /// It is this bank's by the [AgentHistory], and the directory has its debtor at another.
+    /// It is this bank's by the [AgentRegister], and the directory has its debtor at another.
     DEBTOR_MOVED(0, "", false),
-    /// Its debtor has moved, and it is another bank's by the [AgentHistory].
+    /// The directory has its debtor at this bank, and by the [AgentRegister] another may have paid it.
     ASK_FORMER_BANK(0, "", false),
+    /// This bank cannot make a [Claim] to its debtor's agent.
+    AGENT_NOT_REGISTERED(0, "", false),
     NOT_YET_DUE(0, "", false),
     CONTROL_SUM_MISMATCH(9, "AM10", false),
     UNKNOWN_PAYER_BANK(10, "DNOR", false),
@@ -63,12 +65,6 @@ public enum Obstacle {
     /// The ISO 20022 status reason, if it [#canReject].
     String code() {
         return code;
-    }
-
-    /// Whether another bank may have paid the transaction, or may yet. This one then uses no id up, and what it holds
-    /// under the id says nothing of the transaction, unless it is the payment.
-    boolean leavesToAnotherBank() {
-        return this == FOREIGN_ACCOUNT || this == ASK_FORMER_BANK;
     }
 
     /// Otherwise the transaction only has to wait.

@@ -19,11 +19,6 @@ public record Settlement(Answer answer, String salt, Operation.@Nullable Transfe
         this(answer, salt, null);
     }
 
-    /// Whether the bank has paid this transaction, or what may be it.
-    public boolean mayBePaid() {
-        return answer.isApplied() || answer.reason().endsWith(Likeness.ALREADY_APPLIED);
-    }
-
     public static Settlement uncertified(Status status, String reason) {
         return new Settlement(Answer.uncertified(status, reason), "");
     }

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param nanoTime the clock that timeouts run by
 /// @param executor runs the work that is too much for the gateway's loop
-public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Executor executor) {
+public record Settler(
+        Gateway gateway, SaltKeys keys, Inheritance inheritance, LongSupplier nanoTime, Executor executor) {
     /// Pending: the id was taken by an operation that never reached the ledger.
     private static final String ID_FREED = "id_freed";
 
@@ -57,14 +58,15 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
-        var ledger = new LedgerReads(this, timeout);
+        var ledger = new LedgerCalls(gateway, nanoTime, executor, await, timeout);
         Twins.Round round = (some, own) -> {
             var attempt = new Attempt(this, some, rejecting, ledger);
             return gateway.submit(attempt.operations(), own, await, ledger.timeLeft())
                     .thenComposeAsync(attempt::answered, executor);
         };
-        return new UnsealedTwins(ledger, instructions)
-                .guarded(rejecting::submits)
+        return new AgentRegister(ledger, inheritance)
+                .guarded(instructions, rejecting::submits)
+                .thenCompose(own -> new UnsealedTwins(ledger, own).guarded(rejecting::submits))
                 .thenCompose(guarded -> new Twins(guarded, turn, round).settle())
                 .exceptionallyAsync(
                         failure -> Collections.nCopies(instructions.size(), unavailable(failure)), executor);
@@ -84,11 +86,11 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
         private final Gateway gateway;
         private final List<Instruction> instructions;
         private final Rejecting rejecting;
-        private final LedgerReads ledger;
+        private final LedgerCalls ledger;
         private final String[] salts;
         private final Settlement[] settlements;
 
-        Attempt(Settler settler, List<Instruction> instructions, Rejecting rejecting, LedgerReads ledger) {
+        Attempt(Settler settler, List<Instruction> instructions, Rejecting rejecting, LedgerCalls ledger) {
             this.settler = settler;
             this.gateway = settler.gateway;
             this.instructions = instructions;
@@ -121,7 +123,7 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
                     .filter(each -> !isSubmitted(each))
                     .map(Instruction::id)
                     .toList();
-            CompletableFuture<Set<UUID>> used = ledger.usedAmong(unsent, LedgerReads.NEWEST);
+            CompletableFuture<Set<UUID>> used = ledger.usedAmong(unsent, LedgerCalls.NEWEST);
             return resolve(inDoubt, 0, used).thenApply(_ -> Arrays.asList(settlements));
         }
 
@@ -177,10 +179,9 @@ public record Settler(Gateway gateway, SaltKeys keys, LongSupplier nanoTime, Exe
             });
         }
 
-        /// No bank reports a rejection of what another may pay.
+        /// No bank reports a rejection of what another may pay: see [AgentRegister].
         private Settlement ownWord(Instruction sent, Settlement found) {
-            boolean isForeign = sent.obstacle() != null && sent.obstacle().leavesToAnotherBank();
-            return isForeign && Verdict.of(found.answer()).isRejection() ? unused(sent) : found;
+            return sent.agent() != null && Verdict.of(found.answer()).isRejection() ? unused(sent) : found;
         }
 
         private Settlement unused(Instruction instruction) {

@@ -29,18 +29,14 @@ public record Translator(Directory directory, String currency, int decimals, lon
     }
 
     private Payment translate(Message message, Transaction transaction) {
-        int listedBank = bankOf(transaction.debtor());
-        int firstBank = directory.firstBankOf(transaction.debtor());
-        int payerBank = firstBank < 0 ? listedBank : firstBank;
-        boolean hasMoved = listedBank >= 0 && listedBank != payerBank;
+        int payerBank = bankOf(transaction.debtor());
         int payeeBank = bankOf(transaction.creditor());
-        AccountId from = hasMoved ? null : accountOf(transaction.debtor(), listedBank);
+        AccountId from = accountOf(transaction.debtor(), payerBank);
         AccountId to = accountOf(transaction.creditor(), payeeBank);
         long amount = transaction.currency().equals(currency) ? minorUnits(transaction.amount()) : 0;
         Obstacle obstacle = obstacleInFields(transaction, amount);
         if (obstacle == null) {
-            if (listedBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
-            else if (hasMoved) obstacle = Obstacle.DEBTOR_MOVED;
+            if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
             else if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
             else if (payeeBank < 0) obstacle = Obstacle.UNKNOWN_PAYEE_BANK;
             else if (from == null) obstacle = Obstacle.UNKNOWN_PAYER_ACCOUNT;
@@ -58,9 +54,8 @@ public record Translator(Directory directory, String currency, int decimals, lon
                 transaction.period().untilMs(),
                 obstacle,
                 transaction.firstTwin(),
-                transaction.identifiers());
-        if (firstBank == AgentHistory.NOT_IN_ROSTER)
-            return new Payment(message, transaction, UNKNOWN, instruction.asQuestion(Obstacle.ASK_FORMER_BANK));
+                transaction.identifiers(),
+                Agent.of(transaction.debtor()));
         return new Payment(message, transaction, payerBank, instruction);
     }
 

@@ -15,7 +15,7 @@ import meridian.protocol.operation.Operation;
 /// Release 1.0.0 could pay later [Twins] and leave the first id unused, so that no seal says whose the ids are. Before
 /// such an id is taken, the ids behind it are looked at. Unless the request has what they paid, in the same places, it
 /// may have moved a paid transaction, and its first id is rejected.
-record UnsealedTwins(LedgerReads ledger, List<Instruction> instructions) {
+record UnsealedTwins(LedgerCalls ledger, List<Instruction> instructions) {
     /// The ids are hashes, so each place must be tried by itself: see `journal/bug-unsealed-twins.md`.
     static final int LAST_PLACE = 17;
 
@@ -28,7 +28,7 @@ record UnsealedTwins(LedgerReads ledger, List<Instruction> instructions) {
             if (!next.identifiers().isEmpty() && takesId.test(next)) idsByPosition.put(i, idsFrom(next));
         }
         List<UUID> all = idsByPosition.values().stream().flatMap(List::stream).toList();
-        return ledger.usedAmong(all, LedgerReads.ANY_HEIGHT).thenCompose(used -> {
+        return ledger.usedAmong(all, LedgerCalls.ANY_HEIGHT).thenCompose(used -> {
             CompletableFuture<List<Instruction>> guarded = completedFuture(new ArrayList<>(instructions));
             for (var each : idsByPosition.entrySet()) {
                 if (used.contains(each.getValue().getFirst())) continue;

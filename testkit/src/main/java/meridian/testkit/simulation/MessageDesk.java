@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import meridian.client.Await;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
+import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
@@ -57,7 +58,7 @@ record MessageDesk(World world, int bank) {
                             Await.DEFAULT);
         }
         gateway.process().run(() -> {
-            var _ = new Settler(gateway.core(), KEYS, world.scheduler()::nowNanos, Runnable::run)
+            var _ = new Settler(gateway.core(), KEYS, Inheritance.NONE, world.scheduler()::nowNanos, Runnable::run)
                     .settle(instructions, Settler.Rejecting.ALL, null, Await.DEFAULT, timeout)
                     // A step of its own, since a future would swallow a failed check.
                     .whenComplete((settlements, failure) -> world.scheduler().after(Duration.ZERO, () -> {

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// `submit` leaves a transaction to the first bank of its debtor. Each test has a debtor and a payee of its own, both
+/// `submit` leaves a transaction to the bank that has claimed its debtor. Each test has a debtor and a payee of its
+/// own, both
 /// known by one number.
 class MovedDebtorsTest {
     private static LiveCluster cluster;
@@ -102,13 +103,29 @@ class MovedDebtorsTest {
     }
 
     @Test
-    void aRowThatOnlyADryRunHasReadIsNoFormerBank() throws Exception {
+    void aMistakenRowUnderWhichNothingWasSettledLeavesNoTrace() throws Exception {
         String payment = from(6, randomUUID(), "1");
         place(6, "B03");
         cluster.run("submit --dry-run", write(payment)).succeeded();
+        assertSubmits("PDNG", payment.replace(account("payer"), account("unlisted")));
 
         place(6, "B01");
         assertSubmits("ACSC", payment);
+    }
+
+    @Test
+    void aPaidMessageKeepsItsStatusWhereverTheDirectoryPutsItsDebtor() throws Exception {
+        String[] both = {from(7, randomUUID(), "1"), from(7, randomUUID(), "999999")};
+        place(7, "B01");
+        assertSubmits("ACSC,RJCT AM04", both);
+
+        place(7, "B03");
+        assertSubmits("ACSC,RJCT AM04", both);
+        Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\nbic,SAVEDEF7,B03\n");
+        assertSubmits("ACSC,RJCT AM04", both);
+        Files.delete(cluster.files().dir().resolve("directory.csv"));
+        assertSubmits("ACSC,RJCT AM04", both);
+        assertEquals("100001.00", cluster.balance("B02-7"));
     }
 
     private static void place(int debtor, String bank) throws IOException {

@@ -1,0 +1,132 @@
+package meridian.gateway.iso;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.Lookup;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.roster.Roster;
+
+/// What settling one request asks of the ledger on the side, all by one deadline.
+/// A future fails as a [Gateway]'s read does.
+final class LedgerCalls {
+    /// An outcome never changes, so it matters not how fresh a read of it is.
+    static final long ANY_HEIGHT = 1;
+
+    /// Has the members confirm the height.
+    static final long NEWEST = 0;
+
+    private static final int IDS_AT_ONCE = 8192;
+
+    private final LongSupplier nanoTime;
+    private final Executor executor;
+    private final Await await;
+    private final Gateway gateway;
+    private final long deadlineNanos;
+    private final Map<Long, CompletableFuture<Integer>> versions = new ConcurrentHashMap<>();
+
+    LedgerCalls(Gateway gateway, LongSupplier nanoTime, Executor executor, Await await, Duration timeout) {
+        this.gateway = gateway;
+        this.nanoTime = nanoTime;
+        this.executor = executor;
+        this.await = await;
+        deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
+    }
+
+    int bank() {
+        return gateway.bank();
+    }
+
+    Roster founders() {
+        return gateway.genesis().roster();
+    }
+
+    /// More may have joined.
+    int knownBanks() {
+        return gateway.roster().banks().size();
+    }
+
+    /// It is no older than this call.
+    CompletableFuture<Roster> confirmedRoster() {
+        return gateway.confirmRoster(timeLeft()).thenApplyAsync(roster -> roster, executor);
+    }
+
+    /// Submits operations in this order, and fails unless each gets a certified outcome.
+    CompletableFuture<List<Answer>> certified(List<? extends Operation> operations) {
+        return gateway.submit(operations, await, timeLeft())
+                .thenApplyAsync(
+                        answers -> {
+                            List<Answer> all = IntStream.range(0, operations.size())
+                                    .mapToObj(answers::get)
+                                    .toList();
+                            if (all.stream().allMatch(each -> each.status().isCertified())) return all;
+                            throw new UnavailableException("the register of agents could not be written");
+                        },
+                        executor);
+    }
+
+    /// An id that this gateway knows needs no node. At a spare, false may be out of date.
+    CompletableFuture<Boolean> isUsed(UUID id) {
+        return gateway.known(id, timeLeft())
+                .thenComposeAsync(
+                        known -> known.isPresent()
+                                ? completedFuture(true)
+                                : usedAmong(List.of(id), ANY_HEIGHT).thenApply(used -> !used.isEmpty()),
+                        executor);
+    }
+
+    Duration timeLeft() {
+        return Duration.ofNanos(Math.max(0, deadlineNanos - nanoTime.getAsLong()));
+    }
+
+    CompletableFuture<Set<UUID>> usedAmong(List<UUID> ids, long minHeight) {
+        CompletableFuture<Set<UUID>> all = completedFuture(new HashSet<>());
+        for (int first = 0; first < ids.size(); first += IDS_AT_ONCE) {
+            List<UUID> some = ids.subList(first, Math.min(first + IDS_AT_ONCE, ids.size()));
+            all = all.thenCompose(used -> gateway.withOwnFloor()
+                    .usedAmong(some, minHeight, timeLeft())
+                    .thenApplyAsync(
+                            positions -> {
+                                positions.stream().forEach(position -> used.add(some.get(position)));
+                                return used;
+                            },
+                            executor));
+        }
+        return all;
+    }
+
+    CompletableFuture<Lookup> lookup(UUID id) {
+        return gateway.withOwnFloor().lookup(id, ANY_HEIGHT, timeLeft());
+    }
+
+    CompletableFuture<Operation> operationOf(Answer certified) {
+        return gateway.receiptAt(certified.height(), certified.index(), timeLeft())
+                .thenApplyAsync(Receipt::operation, executor);
+    }
+
+    /// Only such a ledger begins on version 1 of the rules.
+    boolean mayHaveRunFirstRelease() {
+        return gateway.genesis().rulesVersion() == 1;
+    }
+
+    CompletableFuture<Boolean> isOfFirstRelease(long height) {
+        if (!mayHaveRunFirstRelease()) return completedFuture(false);
+        return versions.computeIfAbsent(height, _ -> gateway.blockVersion(height, timeLeft()))
+                .thenApply(version -> version == 1);
+    }
+}

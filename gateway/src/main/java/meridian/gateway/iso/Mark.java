@@ -1,0 +1,48 @@
+package meridian.gateway.iso;
+
+import java.util.UUID;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Kind;
+import meridian.protocol.operation.Operation;
+
+/// An empty account by which a bank tells all others something of an [Agent], for good. Its number is the same at every
+/// bank. `docs/formats/gateway.md` specifies it, and the ledger holds it for ever.
+record Mark(String meaning, Agent agent) {
+    /// Far above the numbers that banks count up to.
+    private static final long LOWEST_NUMBER = 1L << (AccountId.NUMBER_BITS - 1);
+
+    /// The bank wants to settle this agent's transactions.
+    static Mark claiming(Agent agent) {
+        return new Mark("claim", agent);
+    }
+
+    /// The bank may have paid for this identifier before 3.0.0, which claimed nothing.
+    static Mark inherited(Agent identifier) {
+        return new Mark("inherited", identifier);
+    }
+
+    AccountId accountAt(int bank) {
+        return new AccountId(bank, LOWEST_NUMBER | (hash("account").a() & AccountId.MAX_NUMBER));
+    }
+
+    Operation opening(UUID id, int bank) {
+        return new Operation.AccountChange(Kind.OPEN, id, accountAt(bank));
+    }
+
+    /// The id of an operation about it, which every gateway of a bank derives alike.
+    UUID id(String step) {
+        return Ids.derived(hash(step));
+    }
+
+    private Hash hash(String step) {
+        return Sha256.of(
+                "pacs.008-agent/1",
+                out -> out.text(meaning)
+                        .text(agent.bic())
+                        .text(agent.memberId())
+                        .text(agent.otherId())
+                        .text(step));
+    }
+}

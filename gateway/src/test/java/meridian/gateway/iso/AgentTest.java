@@ -1,0 +1,49 @@
+package meridian.gateway.iso;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AgentTest {
+    /// `$0` stands for the name of the first founder. The second has the BIC `TESTDEFF`.
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        '',           $0,  '', 0
+        SAVEDEFF,     42,  $0, 0
+        TESTDEFF,     $0,  '', 0
+        TESTDEFF,     '',  '', 1
+        testdeffxxx,  '',  '', 1
+        TESTDEFF123,  '',  '', -1
+        TESTDEFFXXX1, '',  '', -1
+        TESTDEFF,     Oak, '', -1
+        '',           Oak, '', -1
+        '',           '',  '', -1
+        """)
+    void onlyWhatNoDirectoryOrLaterBankCanChangeNamesAFounder(String bic, String memberId, String otherId, int founder)
+            throws IOException {
+        Roster vector = Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
+                .roster();
+        String first = vector.bank(0).name();
+        var second = new Bank(
+                1,
+                vector.bank(1).name(),
+                "TESTDEFF",
+                List.of(),
+                List.of(),
+                vector.bank(1).governanceKey(),
+                null,
+                false,
+                false);
+
+        var agent = new Agent(bic, memberId.replace("$0", first), otherId.replace("$0", first));
+        assertEquals(founder, agent.founderIn(vector.with(second)));
+    }
+}

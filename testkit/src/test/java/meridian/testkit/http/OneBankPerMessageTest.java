@@ -1,0 +1,206 @@
+package meridian.testkit.http;
+
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.http.SmallLedger.GATEWAY;
+import static meridian.testkit.iso.IsoDocuments.account;
+import static meridian.testkit.iso.IsoDocuments.member;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.transaction;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import meridian.testkit.http.SmallLedger.Answer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Whatever the directories say, one bank alone pays or rejects a pacs.008. Each test has an agent and a payee of its
+/// own.
+class OneBankPerMessageTest {
+    private static SmallLedger ledger;
+    private static Path directory;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws Exception {
+        ledger = new SmallLedger(dir);
+        directory = dir.resolve("directory.csv");
+    }
+
+    @AfterAll
+    static void stop() {
+        ledger.close();
+    }
+
+    @Test
+    void aBankThatNeverKnewTheFormerOneDoesNotPayAgain() throws Exception {
+        String message = message(member("SAVINGS"), 1);
+        load("member,SAVINGS,B01");
+        assertEquals(List.of("ACSC"), send("B01", message));
+
+        ledger.stop(GATEWAY);
+        try (var files = Files.newDirectoryStream(directory.getParent(), "directory*")) {
+            for (Path file : files) Files.delete(file);
+        }
+        ledger.start(GATEWAY);
+        load("member,SAVINGS,B03");
+        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of("ACSC"), send("B01", message));
+        assertEquals("1001.00", balance("B02-1"));
+    }
+
+    /// `;` stands for a line end.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        2 | AAAADEFF    | ''  | bic,AAAADEFF,B01                     | bic,AAAADEFF,B03
+        3 | BBBBDEFF123 | ''  | bic,BBBBDEFF,B01                     | bic,BBBBDEFF,B01;bic,BBBBDEFF123,B03
+        4 | CCCCDEFF123 | ''  | bic,CCCCDEFF,B03;bic,CCCCDEFF123,B01 | bic,CCCCDEFF,B03
+        5 | DDDDDEFF    | Oak | bic,DDDDDEFF,B01                     | member,Oak,B03
+        6 | EEEEDEFF    | 42  | member,42,B01                        | bic,EEEEDEFF,B03
+        """)
+    void noChangeOfTheDirectoryGivesAPaidMessageToAnotherBank(
+            int payee, String bic, String memberId, String before, String after) throws Exception {
+        String agent = "<BICFI>" + bic + "</BICFI>" + (memberId.isEmpty() ? "" : member(memberId));
+        String message = message(agent, payee);
+        load(before.replace(';', '\n'));
+        assertEquals(List.of("ACSC"), send("B01", message));
+
+        load(after.replace(';', '\n'));
+        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of("PDNG"), send("B03", message.replace(account("payer"), account("unlisted"))));
+        assertEquals(List.of("ACSC"), send("B01", message));
+        assertEquals("1001.00", balance("B02-" + payee));
+    }
+
+    @Test
+    void norDoesAnotherEncodingOfTheAgent() throws Exception {
+        String message = message(member("Cr\u00e9dit"), 7);
+        load("member,Cr\u00e9dit,B01\nmember,Cre\u0301dit,B03");
+        assertEquals(List.of("ACSC"), send("B01", message));
+        assertEquals(List.of("PDNG"), send("B03", message.replace("\u00e9", "e\u0301")));
+    }
+
+    @Test
+    void aBranchAndItsHeadOfficeCanBeAtTwoBanks() throws Exception {
+        load("bic,FFFFDEFF,B01\nbic,FFFFDEFF123,B03");
+        assertEquals(List.of("ACSC"), send("B01", message("<BICFI>FFFFDEFF</BICFI>", 8)));
+        assertEquals(List.of("ACSC"), send("B03", message("<BICFI>FFFFDEFF123</BICFI>", 8)));
+    }
+
+    @Test
+    void aRejectionIsFinalAtEveryBank() throws Exception {
+        String message = message(member("REJECTED"), 9).replace(account("payer"), account("late"));
+        load("member,REJECTED,B01");
+        assertEquals(List.of("RJCT AC02"), send("B01", message));
+
+        load("member,REJECTED,B03\naccount,late,B03-9");
+        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals("1000.00", balance("B02-9"));
+    }
+
+    @Test
+    void aMistakenRowThatWasLoadedLeavesNoTrace() throws Exception {
+        load("member,MISTAKEN,B01");
+        load("member,MISTAKEN,B03");
+        assertEquals(List.of("ACSC"), send("B03", message(member("MISTAKEN"), 10)));
+    }
+
+    @Test
+    void aCancelAtAnotherBankRejectsNothingEvenIfNoDirectoryHasTheAgent() throws Exception {
+        UUID id = randomUUID();
+        String message = message(id, member("DROPPED"), 11);
+        load("member,DROPPED,B01");
+        assertEquals(List.of("ACSC"), send("B01", message));
+
+        load("");
+        assertEquals(
+                "cancelled", post("B03", "/v1/transfers/" + id + "/cancel", "").field("status"));
+        assertEquals(List.of("PDNG"), send("B03", message));
+    }
+
+    @Test
+    void ofBanksThatAreSentOneTransactionAtOnceExactlyOnePays() throws Exception {
+        ledger.awaitServing(GATEWAY);
+        int rounds = 20;
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int round = 0; round < rounds; round++) {
+                String fields = """
+                        [{"id":"%s","content":"%s","from":"$-12","to":"B02-12","amount":"1.00","agent_member_id":"R%d"}]
+                        """.formatted(randomUUID(), "ab".repeat(32), round);
+                List<Future<Answer>> sent = threads.invokeAll(Stream.of("B01", "B03", "B04")
+                        .<Callable<Answer>>map(
+                                bank -> () -> post(bank, "/v1/pacs.008/transactions", fields.replace("$", bank)))
+                        .toList());
+                assertEquals(
+                        1,
+                        sent.stream()
+                                .filter(each -> each.resultNow().text().contains("\"applied\""))
+                                .count());
+            }
+        }
+        assertEquals(1000 + rounds + ".00", balance("B02-12"));
+    }
+
+    /// The number is that of `docs/formats/gateway.md`, and ledgers hold such for ever.
+    @Test
+    void aBankThatCannotUseItsMarkSaysSoAndPaysOnceItCan() throws Exception {
+        String mark = "B01-234450231810466";
+        String message = message(member("021000021"), 13);
+        load("member,021000021,B01");
+        change("open", mark);
+        change("freeze", mark);
+        assertTrue(post("B01", "/v1/pacs.008", message).text().contains("agent_not_registered"));
+
+        change("unfreeze", mark);
+        assertEquals(List.of("ACSC"), send("B01", message));
+    }
+
+    private static String message(String agent, int payee) {
+        return message(randomUUID(), agent, payee);
+    }
+
+    private static String message(UUID id, String agent, int payee) {
+        return pacs008(
+                "moved",
+                transaction(id, "B01-1", "B02-" + payee, "1")
+                        .replace(member("B01"), agent)
+                        .replace(account("B01-1"), account("payer")));
+    }
+
+    private static void load(String rows) throws Exception {
+        Files.writeString(
+                directory, "type,identifier,target\naccount,payer,B01-1\naccount,payer,B03-1\n" + rows + "\n");
+        assertEquals(
+                200, ledger.asBank("B01/operate", "/v1/directory/reload", "").status());
+    }
+
+    private static void change(String kind, String account) throws Exception {
+        String body = "{\"kind\":\"%s\",\"id\":\"%s\",\"account\":\"%s\"}".formatted(kind, randomUUID(), account);
+        assertEquals("applied", post("B01", "/v1/operations", body).field("status"));
+    }
+
+    private static List<String> send(String bank, String message) throws Exception {
+        return statuses(post(bank, "/v1/pacs.008", message).text());
+    }
+
+    private static Answer post(String bank, String path, String body) throws Exception {
+        ledger.awaitServing(GATEWAY);
+        return ledger.asBank(bank, path + "?timeout_ms=60000", body);
+    }
+
+    private static String balance(String account) throws Exception {
+        return ledger.asBank("B02", "/v1/accounts/" + account + "?timeout_ms=60000", null)
+                .field("balance");
+    }
+}

@@ -1,0 +1,126 @@
+package meridian.testkit.live;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.account;
+import static meridian.testkit.iso.IsoDocuments.member;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.transaction;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import meridian.cli.cluster.Cluster;
+import meridian.testkit.KnownBug;
+import meridian.transport.process.DurableFiles;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// What release 2.0.0 may have paid at one bank, no other pays or rejects. B03's gateway comes through the upgrade with
+/// an empty folder, so it marks nothing and remembers nothing.
+class UpgradedDebtorsTest {
+    private static final String ACCOUNTS = """
+            type,identifier,target
+            account,payer,B01-1
+            account,payer,B02-1
+            account,payer,B03-2
+            account,payer,B04-1
+            """;
+
+    private static FileChannel turn;
+    private static LiveCluster cluster;
+    private static Path dir;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        dir = folder;
+        turn = FileChannel.open(CompatibilityTest.PORTS_LOCK, CREATE, WRITE);
+        var _ = turn.lock();
+        Cluster old = CompatibilityTest.unpack(Path.of("src/test/fixtures/2.0.0.zip"), dir);
+        DurableFiles.deleteTree(old.dir().resolve("gateway-1/data/B03"));
+        Files.writeString(old.dir().resolve("directory.csv"), ACCOUNTS + """
+                bic,AAAADEFF,B01
+                bic,BBBBDEFF,B03
+                bic,CCCCDEFF,B01
+                bic,EEEEDEFF,B01
+                bic,FFFFDEFF,B01
+                bic,FFFFDEFF123,B04
+                bic,GGGGDEFF,B04
+                """);
+        Files.writeString(old.dir().resolve("directory-changes.csv"), """
+                type,identifier,target
+                bic,CCCCDEFF,B04
+                bic,DDDDDEFF,B01
+                bic,DDDDDEFF,B04
+                bic,EEEEDEFF123,B04
+                """);
+        cluster = LiveCluster.reopen(old.dir());
+        Files.delete(old.dir().resolve("directory-changes.csv"));
+        // B01's first claim waits for its marks.
+        assertEquals(List.of("ACSC"), submit("B01", bic("FFFFDEFF"), randomUUID()));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        try (var _ = turn) {
+            cluster.close();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "AAAADEFF, B03",
+        "AAAADEFF123, B03",
+        "BBBBDEFF, B04",
+        "CCCCDEFF, B04",
+        "CCCCDEFF, B01",
+        "DDDDDEFF, B04",
+        "EEEEDEFF123, B04"
+    })
+    void aBankNeitherPaysNorRejectsForAnAgentThatAnotherHadBeforeTheUpgrade(String agent, String bank)
+            throws Exception {
+        UUID id = randomUUID();
+        assertEquals(List.of("PDNG"), submit(bank, bic(agent), id));
+        cluster.run("cancel", bank, id).succeeded();
+        assertEquals(List.of("PDNG"), submit(bank, bic(agent), id));
+
+        assertEquals(List.of("ACSC"), submit(bank, bic(agent) + member(bank), randomUUID()));
+    }
+
+    @Test
+    void aBranchThatAlwaysHadItsOwnBankGoesOnPaying() throws Exception {
+        assertEquals(List.of("ACSC"), submit("B04", bic("FFFFDEFF123"), randomUUID()));
+    }
+
+    /// B01 paid this id under 2.0.0.
+    @Test
+    @KnownBug("paid again")
+    void norDoesItPayIfNoDirectoryHadTheFormerBankAtTheUpgrade() throws Exception {
+        String before = cluster.balance("B04-1");
+        submit("B04", bic("GGGGDEFF"), CompatibilityTest.PAID);
+        assertEquals(before, cluster.balance("B04-1"), "paid again");
+    }
+
+    private static String bic(String bic) {
+        return "<BICFI>" + bic + "</BICFI>";
+    }
+
+    private static List<String> submit(String bank, String agent, UUID id) throws Exception {
+        String bic = agent.substring("<BICFI>".length(), agent.indexOf("</"));
+        Files.writeString(cluster.files().dir().resolve("directory.csv"), ACCOUNTS + "bic," + bic + "," + bank + "\n");
+        String payment = transaction(id, "B01-1", "B02-2", "1250")
+                .replace(member("B01"), agent)
+                .replace(account("B01-1"), account("payer"));
+        return statuses(Messages.reportOn(cluster, dir, pacs008("upgraded", payment)));
+    }
+}
