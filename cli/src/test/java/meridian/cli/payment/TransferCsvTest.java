@@ -1,6 +1,7 @@
 package meridian.cli.payment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +15,7 @@ import meridian.cli.csv.Spellings;
 import meridian.gateway.json.OrderForm;
 import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +44,37 @@ class TransferCsvTest {
                 MalformedException.class,
                 () -> TransferCsv.read("pay.csv", new ByteArrayInputStream(cut), spellings, false));
         assertTrue(String.valueOf(refusal.getMessage()).contains("looks cut off"));
+    }
+
+    /// `/` stands between two rows, of which only the end is given.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        reference   | 1,25/7,50      | 2 | true
+        reference   | 5.00,beef/1,25 | 2 | true
+        reference   | 5.00,/1,25     | 2 | true
+        linked      | 100,1/5,0      | 2 | true
+        deadline_ms | 5,/1,250       | 0 | true
+        reference   | 1,2500         | 4 | true
+        reference   | 1.00,25        | 2 | false
+        reference   | 1,2500         | 2 | false
+        reference   | 1,25           | 0 | false
+        """)
+    void cellsThatMayBeOneAmountAreRefusedUnlessATotalIsChecked(
+            String column, String rows, int decimals, boolean isRefused) throws IOException {
+        byte[] file = ("id,from,to,amount," + column + ("/" + rows).replace("/", "\n" + ID + ",B01-1,B02-1,") + "\n")
+                .getBytes(UTF_8);
+        var spellings = new Spellings("EUR", decimals, List.of("B01", "B02"));
+        Executable unchecked = () -> TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, false);
+
+        if (isRefused) {
+            var refusal = assertThrows(MalformedException.class, unchecked);
+            assertTrue(String.valueOf(refusal.getMessage()).contains("could be one amount"), refusal::getMessage);
+        } else {
+            assertDoesNotThrow(unchecked);
+        }
+        assertEquals(
+                rows.split("/", -1).length,
+                TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, true).size());
     }
 
     @Test

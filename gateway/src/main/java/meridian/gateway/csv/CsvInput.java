@@ -112,7 +112,7 @@ public final class CsvInput {
         Columns.Sum summed = columns.sum();
         var last = new LastRow(header, summed);
         var points = new Points(header.isCommaSeparated());
-        var splits = new SplitAmounts(header, summed);
+        var splits = new SplitAmounts(header, columns);
         boolean hasThreeDecimals = summed != null && summed.decimals() == 3;
         boolean endsInData = false;
         try (CSVParser parser = CSVParser.parse(lines, header.format())) {
