@@ -118,7 +118,15 @@ public final class VerifyMessageCommand implements Subcommand {
                         .anyMatch(content ->
                                 Seal.binds(transfer.reference(), HexFormat.of().parseHex(salt), content)))
                 .findFirst()
-                .orElseThrow(() -> new CommandFailure("this is not the transaction that was paid, or not its salt"));
+                .orElseThrow(
+                        () -> new CommandFailure(whyUnsealed(withId.getFirst().instruction(), transfer)));
+    }
+
+    private static String whyUnsealed(Instruction read, Operation.Transfer transfer) {
+        return read.variants().mayBeOfAnotherVersionThan(transfer.reference())
+                ? "cannot tell: the transaction has an element that versions of the schema shape differently, and may"
+                        + " have been paid in another; check the message as the payer's bank sent it, with its salt"
+                : "this is not the transaction that was paid, or not its salt";
     }
 
     private static void noteUnlisted(String party) {

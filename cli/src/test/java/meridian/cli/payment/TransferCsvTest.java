@@ -74,7 +74,8 @@ class TransferCsvTest {
         }
         assertEquals(
                 rows.split("/", -1).length,
-                TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, true).size());
+                TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, true)
+                        .size());
     }
 
     @Test

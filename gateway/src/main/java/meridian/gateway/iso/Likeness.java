@@ -49,10 +49,7 @@ final class Likeness {
     private static Settlement judgeSealed(Instruction sent, Operation.Transfer stored, Answer outcome, SaltKeys keys) {
         Settlement found = judgeSealed(sent, stored.reference(), outcome, keys);
         if (!found.equals(DUPLICATE)) return withAccounts(found, sent, stored);
-        int version = sent.variants().version();
-        boolean mayBeOfAnotherVersion = version > 0
-                && Seal.keyIdOf(stored.reference()).isPresent()
-                && Seal.versionIn(stored.reference()) != version;
+        boolean mayBeOfAnotherVersion = sent.variants().mayBeOfAnotherVersionThan(stored.reference());
         return mayBeOfAnotherVersion && outcome.isApplied() && mayHaveHadAccountsOf(sent, stored)
                 ? UNDECIDED
                 : DUPLICATE;

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.Reference;
 
 /// What else the same transaction may have been when it was first sent.
 ///
@@ -15,6 +16,13 @@ public record Variants(List<Hash> contents, int version, boolean isListed) {
     /// The content as it was written, and then the others.
     public List<Hash> after(Hash written) {
         return Stream.concat(Stream.of(written), contents.stream()).toList();
+    }
+
+    /// Whether a seal that binds none of these contents may still be of this transaction, in another shape.
+    public boolean mayBeOfAnotherVersionThan(Reference stored) {
+        return version > 0
+                && Seal.keyIdOf(stored).isPresent()
+                && (version == Versions.UNSTATED || version != Seal.versionIn(stored));
     }
 
     Variants listed() {

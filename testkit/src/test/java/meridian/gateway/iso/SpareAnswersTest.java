@@ -39,7 +39,11 @@ class SpareAnswersTest {
         consortium.runFor(ofSeconds(1));
 
         Answer said = bank.awaitRead(_ -> new Settler(
-                                spare.core(), keys, Inheritance.NONE, () -> consortium.now().toNanos(), Runnable::run)
+                                spare.core(),
+                                keys,
+                                Inheritance.NONE,
+                                () -> consortium.now().toNanos(),
+                                Runnable::run)
                         .settle(
                                 List.of(sent.asQuestion(Obstacle.ASK_FORMER_BANK)),
                                 Settler.Rejecting.PERMANENT,

@@ -109,6 +109,25 @@ class OneBankPerMessageTest {
         assertEquals("1000.00", balance("B02-9"));
     }
 
+    /// Neither a payment nor the rejection of a flaw gets past the bank that holds the agent.
+    @ParameterizedTest
+    @CsvSource({"EUR", "USD"})
+    void anotherBankDoesNotEvenRejectAFlaw(String currency) throws Exception {
+        load("member,FLAWED,B01");
+        assertEquals(List.of("ACSC"), send("B01", message(member("FLAWED"), 14)));
+
+        UUID id = randomUUID();
+        String message = message(id, member("FLAWED"), 14).replace("EUR", currency);
+        load("member,FLAWED,B03");
+        assertEquals(List.of("PDNG"), send("B03", message));
+        load("");
+        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(
+                404,
+                ledger.asBank("B03", "/v1/transfers/" + id + "?timeout_ms=60000", null)
+                        .status());
+    }
+
     @Test
     void aMistakenRowThatWasLoadedLeavesNoTrace() throws Exception {
         load("member,MISTAKEN,B01");

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// What was paid is never rejected, in whichever version of the schema it comes again, and its payee can verify it.
 class SchemaVersionsTest {
@@ -70,32 +72,77 @@ class SchemaVersionsTest {
     }
 
     @Test
-    void aPayeeVerifiesAnotherVersionAndNeedsNoRowsOfTheDebtor() throws Exception {
+    void withNoNamespaceItMayBeOfAnyVersion() throws Exception {
+        String older = pacs008("unstated", transaction(randomUUID(), "B01-3", "B02-3", "1"))
+                .replaceAll(" xmlns=.urn:iso[^'\"]*.", "")
+                .replace("<Dbtr/>", "<Dbtr><PstlAdr><AdrTp>HOME</AdrTp></PstlAdr></Dbtr>");
+        assertEquals(List.of("ACSC"), statuses(reportOn(older)));
+        assertEquals(List.of("PDNG"), statuses(reportOn(older.replace("HOME", "<Cd>HOME</Cd>"))));
+    }
+
+    /// The payee's directory lists the number 2002 at its own bank.
+    @ParameterizedTest
+    @ValueSource(strings = {"CHK-7777", "2002"})
+    void aPayeeVerifiesAnotherVersionAndNeedsNoRowsOfTheDebtor(String debtor) throws Exception {
         UUID id = randomUUID();
         String message = pacs008("verified", transaction(id, "B01-4", "B02-4", "1"))
                 .replace("<Dbtr/>", "<AccptncDtTm>2027-01-05T09:00:00Z</AccptncDtTm>" + PARTY)
                 .replace(member("B01"), "<BICFI>AAAADEFF</BICFI>")
-                .replace(account("B01-4"), account("CHK-7777"));
-        Files.writeString(
-                cluster.files().dir().resolve("directory.csv"),
-                "type,identifier,target\nbic,AAAADEFF,B01\naccount,CHK-7777,B01-4\n");
-        String salt = reportOn(message).replaceAll("(?s).*<AcctSvcrRef>(.*)</AcctSvcrRef>.*", "$1");
-        Path receipt = Files.writeString(
-                dir.resolve("receipt.json"),
-                cluster.get("B01", "/v1/transfers/" + id + "/receipt").json().toString());
+                .replace(account("B01-4"), account(debtor));
+        String received = in("02", message).replace("AnyBIC", "BICOrBEI");
 
-        Result verified = Launcher.run(
+        Result verified = payAndVerify(id, message, "bic,AAAADEFF,B01\naccount," + debtor + ",B01-4", received);
+
+        verified.succeeded();
+        assertTrue(verified.err().contains("AAAADEFF/" + debtor + " is not in the directory"), verified.err());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Elm-1", "2002"})
+    void aCreditorThatReadsAsAnotherBanksIsRefused(String creditor) throws Exception {
+        UUID id = randomUUID();
+        String message = pacs008("diverted", transaction(id, "B01-5", "B03-5", "1"))
+                .replace(member("B03"), "<BICFI>CCCCDEFF</BICFI>")
+                .replace(account("B03-5"), account(creditor));
+
+        Result verified = payAndVerify(id, message, "bic,CCCCDEFF,B03\naccount," + creditor + ",B03-5", message);
+
+        assertEquals(1, verified.exitCode());
+        assertTrue(verified.err().contains("may be at another bank than was paid"), verified.err());
+    }
+
+    @Test
+    void aPayeeIsNotToldThatAReshapedTransactionIsAnother() throws Exception {
+        UUID id = randomUUID();
+        String eighth = pacs008("unsure", transaction(id, "B01-6", "B02-6", "1"))
+                .replace("<Dbtr/>", "<Dbtr><PstlAdr><AdrTp><Cd>HOME</Cd></AdrTp></PstlAdr></Dbtr>");
+
+        Result verified = payAndVerify(id, eighth, "", in("07", eighth).replace("<Cd>HOME</Cd>", "HOME"));
+
+        assertEquals(1, verified.exitCode());
+        assertTrue(verified.err().contains("cannot tell"), verified.err());
+    }
+
+    private static Result payAndVerify(UUID id, String sent, String payersRows, String received) throws Exception {
+        Files.writeString(
+                cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + payersRows + "\n");
+        String salt = reportOn(sent).replaceAll("(?s).*<AcctSvcrRef>(.*)</AcctSvcrRef>.*", "$1");
+        Path payee = Files.createDirectory(dir.resolve("" + id));
+        Files.writeString(
+                payee.resolve("directory.csv"), "type,identifier,target\nbic,BBBBDEFF,B02\naccount,2002,B02-13\n");
+        return Launcher.run(
                 "verify-message",
-                Files.writeString(dir.resolve("received.xml"), in("02", message).replace("AnyBIC", "BICOrBEI")),
+                Files.writeString(payee.resolve("received.xml"), received),
                 "--receipt",
-                receipt,
+                Files.writeString(
+                        payee.resolve("receipt.json"),
+                        cluster.get("B01", "/v1/transfers/" + id + "/receipt")
+                                .json()
+                                .toString()),
                 "--salt",
                 salt,
                 "--genesis",
-                Files.copy(cluster.files().genesisFile(), dir.resolve("genesis.json")));
-
-        verified.succeeded();
-        assertTrue(verified.err().contains("AAAADEFF/CHK-7777 is not in the directory"), verified.err());
+                Files.copy(cluster.files().genesisFile(), payee.resolve("genesis.json")));
     }
 
     private static String in(String version, String message) {
