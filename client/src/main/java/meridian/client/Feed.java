@@ -8,4 +8,12 @@ import meridian.protocol.proof.FeedEntry;
 /// @param throughHeight the entries are complete up to and including this height; ask next from the one after
 /// @param asOf the highest certified height that the gateway knew. More may follow at once if it is above
 /// `throughHeight`
-public record Feed(List<FeedEntry> entries, long throughHeight, long asOf) {}
+/// @param restarts how many restart ceremonies the ledger has had. It is part of the position, so pass it on
+public record Feed(List<FeedEntry> entries, long throughHeight, long asOf, int restarts) {
+    /// In place of a count of restarts, for a reader that keeps no position from earlier pages.
+    public static final int PRESENT = -1;
+
+    public Feed(List<FeedEntry> entries, long throughHeight, long asOf) {
+        this(entries, throughHeight, asOf, 0);
+    }
+}

@@ -61,6 +61,12 @@ public final class FeedCommand implements Subcommand {
     @Option(names = "--index", paramLabel = "I", description = "And at this index within it.")
     int index;
 
+    @Option(
+            names = "--restarts",
+            paramLabel = "N",
+            description = "How many restart ceremonies the ledger had had when you read up to H (default: 0).")
+    int restarts;
+
     @Option(names = "--follow", description = "Keep printing as more arrive, through any outage.")
     boolean follow;
 
@@ -85,20 +91,22 @@ public final class FeedCommand implements Subcommand {
 
     /// Without `--follow`, it ends at the height that was certified when it began.
     private void print(BankGateway gateway, ClusterHttp http) throws InterruptedException {
-        byte[] page = page(gateway, height);
+        byte[] page = page(gateway, height, restarts);
         long last = follow ? Long.MAX_VALUE : number(page, "as_of");
         var out = new CsvOutput(Terminal.out(), COLUMNS.toArray(String[]::new));
         for (long from = height; ; ) {
             http.raiseFloor(number(page, "as_of"));
             long next = number(page, "next_height");
-            var coming = new FutureTask<>(() -> page(gateway, next));
+            long known = number(page, "restarts");
+            var coming = new FutureTask<>(() -> page(gateway, next, known));
             if (next <= last) Thread.startVirtualThread(coming);
             try {
                 printEntries(page, out);
                 Terminal.out().flush();
             } catch (OutputFailure e) {
                 throw e.advising("drop any rows from height " + from + " on, and go on with --height " + from
-                        + (from == height && index > 0 ? " --index " + index : ""));
+                        + (from == height && index > 0 ? " --index " + index : "")
+                        + (known > 0 ? " --restarts " + known : ""));
             }
             if (next > last) return;
             from = next;
@@ -110,10 +118,11 @@ public final class FeedCommand implements Subcommand {
         }
     }
 
-    /// With `--follow`, it waits through any outage.
-    private byte[] page(BankGateway gateway, long fromHeight) throws InterruptedException {
+    /// With `--follow`, it waits through any outage. It fails if a restart ceremony may have replaced what it has read.
+    private byte[] page(BankGateway gateway, long fromHeight, long known) throws InterruptedException {
         int fromIndex = fromHeight == height ? index : 0;
-        String path = "/v1/feed?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex;
+        String path = "/v1/feed?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex
+                + (known == 0 ? "" : "&restarts=" + known);
         for (int failures = 0; ; failures++) {
             try {
                 return gateway.get(path);

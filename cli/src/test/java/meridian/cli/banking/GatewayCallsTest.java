@@ -113,14 +113,14 @@ class GatewayCallsTest {
     @Test
     void aFollowerWaitsThroughAnOutageAndGoesOnWhereItWas() {
         answers.addAll(
-                List.of("200 {'as_of': 9, 'next_height': 10, 'entries': []}", HANG_UP, HANG_UP, "503 {}", "429 {}"));
-        answers.add("200 {'as_of': 12, 'next_height': 13, 'entries': []}");
+                List.of("200 {'as_of': 9, 'next_height': 10, 'restarts': 0, 'entries': []}", HANG_UP, HANG_UP, "503 {}", "429 {}"));
+        answers.add("200 {'as_of': 12, 'next_height': 13, 'restarts': 1, 'entries': []}");
         var command = CommandLine.populateCommand(
                 new FeedCommand(), "B02", "--follow", "--dir", cluster.dir().toString());
 
         assertThrows(CommandFailure.class, command::call, "only the refused token at the end stops it");
         assertEquals(
-                "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&min_height=12&own_floor=true",
+                "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&restarts=1&min_height=12&own_floor=true",
                 List.copyOf(asked).getLast());
     }
 

@@ -17,7 +17,7 @@ class LostOutputTest {
             if (height > 5) return new Reply(401, "{}");
             return new Reply(
                     200,
-                    "{'as_of': 9, 'next_height': %d, 'entries': [{'height': %d, 'event': 'event%d'}]}"
+                    "{'as_of': 9, 'next_height': %d, 'restarts': 0, 'entries': [{'height': %d, 'event': 'event%d'}]}"
                             .formatted(height + 1, height, height));
         })) {
             Ending ending = gateways.run("feed B01 --follow", text -> text.contains("event3"));

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.Invalid;
@@ -203,6 +204,7 @@ public final class Api {
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         return switch (cause) {
             case Invalid invalid -> Outcomes.invalid(null, invalid);
+            case RestartedException restarted -> FeedRoutes.restarted(restarted);
             case UnavailableException _ ->
                 new HttpError(503, "unavailable", String.valueOf(cause.getMessage())).toResponse();
             default -> throw new CompletionException(cause);

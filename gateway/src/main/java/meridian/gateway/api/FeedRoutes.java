@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import meridian.client.Feed;
+import meridian.client.RestartedException;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
@@ -28,7 +29,7 @@ final class FeedRoutes {
     static void addTo(Api api) {
         api.addCostly(
                 "/v1/feed",
-                Set.of("from_height", "from_index", "min_height", "own_floor", "timeout_ms"),
+                Set.of("from_height", "from_index", "restarts", "min_height", "own_floor", "timeout_ms"),
                 FeedRoutes::page);
         api.addCostly("/v1/feed/{height}/{index}/receipt", Call.PROOF_PARAMETERS, FeedRoutes::receipt);
     }
@@ -36,7 +37,9 @@ final class FeedRoutes {
     private static CompletionStage<Response> page(Call call) {
         long fromHeight = Math.max(1, call.request().queryNumber("from_height", 1, Long.MAX_VALUE));
         int fromIndex = (int) call.request().queryNumber("from_index", 0, Integer.MAX_VALUE);
-        return call.answer(call.gateway().feed(fromHeight, fromIndex, call.minHeight(), call.readTimeout()), feed -> {
+        int restarts = (int) call.request().queryNumber("restarts", 0, Integer.MAX_VALUE);
+        var page = call.gateway().feed(fromHeight, fromIndex, restarts, call.minHeight(), call.readTimeout());
+        return call.answer(page, feed -> {
             var spelling = call.spelling();
             return feed.entries().size() <= ENTRIES_WRITTEN_AT_ONCE
                     ? Response.json(200, json -> write(json, feed, spelling))
@@ -62,7 +65,7 @@ final class FeedRoutes {
                 .handle((receipt, _) -> receipt)
                 .thenCompose(receipt -> {
                     if (receipt != null && isParty(gateway.bank(), receipt)) return found.apply(receipt);
-                    return floor.thenCompose(least -> gateway.feed(height, index, least, call.readTimeout()))
+                    return floor.thenCompose(least -> gateway.feed(height, index, Feed.PRESENT, least, call.readTimeout()))
                             .thenComposeAsync(
                                     feed -> hasOperation(feed, height, index)
                                             ? gateway.receiptAt(height, index, call.readTimeout())
@@ -73,6 +76,17 @@ final class FeedRoutes {
                                                     feed.asOf())),
                                     call.request().thread());
                 });
+    }
+
+    static Response restarted(RestartedException refusal) {
+        return Response.json(409, json -> {
+            json.writeStartObject();
+            json.writeStringProperty("error", "restarted");
+            json.writeStringProperty("message", refusal.getMessage());
+            json.writeNumberProperty("from_height", refusal.fromHeight());
+            json.writeNumberProperty("restarts", refusal.restarts());
+            json.writeEndObject();
+        });
     }
 
     private static boolean hasOperation(Feed feed, long height, int index) {
@@ -100,6 +114,7 @@ final class FeedRoutes {
         // These come first, so that a reader can ask for the next page while it works on this one.
         json.writeNumberProperty("as_of", feed.asOf());
         json.writeNumberProperty("next_height", feed.throughHeight() + 1);
+        json.writeNumberProperty("restarts", feed.restarts());
         json.writeArrayPropertyStart("entries");
         for (FeedEntry entry : feed.entries()) {
             json.writeStartObject();

@@ -149,7 +149,7 @@ public final class EpochChain {
     /// Whether this chain knows of more restarts than the other, or of as many and of more epochs.
     public boolean supersedes(EpochChain other) {
         if (current().equals(other.current())) return false;
-        int byRestarts = Long.compare(restarts(), other.restarts());
+        int byRestarts = Integer.compare(restarts().size(), other.restarts().size());
         return byRestarts > 0 || (byRestarts == 0 && epoch() > other.epoch());
     }
 
@@ -268,8 +268,12 @@ public final class EpochChain {
         return extend(more);
     }
 
-    private long restarts() {
-        return handovers.stream().filter(EpochChain::completesRestart).count();
+    /// The restart ceremonies so far, oldest first.
+    public List<Restart> restarts() {
+        return handovers.stream()
+                .filter(EpochChain::completesRestart)
+                .map(handover -> ((Handover.Restarted) handover).restart())
+                .toList();
     }
 
     private static boolean completesRestart(Handover handover) {

@@ -177,7 +177,7 @@ public final class SimGateway extends Host {
         return read(
                 0,
                 false,
-                gateway -> gateway.feed(fromHeight, 0, 0, CALL_TIMEOUT),
+                gateway -> gateway.feed(fromHeight, 0, Feed.PRESENT, 0, CALL_TIMEOUT),
                 (read, feed) -> read.found(fromHeight, feed));
     }
 

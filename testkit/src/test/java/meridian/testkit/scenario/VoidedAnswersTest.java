@@ -3,13 +3,18 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.client.Feed;
+import meridian.client.RestartedException;
 import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
@@ -91,6 +96,28 @@ class VoidedAnswersTest {
         old.runFor(ofSeconds(4));
         Answer resent = abandoned.await(core.submit(voided.operation(), ofSeconds(5)));
         assertFalse(resent.isApplied(), "a voided transfer is still applied");
+    }
+
+    @Test
+    void aReaderOfTheFeedIsSentBackToTheRestartEvenOnceTheLedgerHasPassedItsPosition() {
+        abandoned.payLate();
+        long position = abandoned.consortium.height() + 1;
+        restarted.holdCeremony();
+        restarted.alice.bank().waitFor(Await.COMMIT);
+        long paidAt = restarted.consortium.awaitCertificate(restarted.alice.pay(restarted.bob, 1)).answer().height();
+        assertTrue(paidAt < position);
+        restarted.consortium.runFor(ofSeconds(60));
+        assertTrue(restarted.consortium.height() > position);
+
+        var core = restarted.gateway.core();
+        var refusal = assertInstanceOf(
+                RestartedException.class,
+                assertThrows(CompletionException.class, () -> restarted.await(core.feed(position, 0, 0, ofSeconds(5))))
+                        .getCause());
+        Feed page = restarted.await(core.feed(refusal.fromHeight(), 0, refusal.restarts(), 0, ofSeconds(5)));
+        assertEquals(paidAt, page.entries().getFirst().height());
+        Feed next = restarted.await(core.feed(page.throughHeight() + 1, 0, page.restarts(), 0, ofSeconds(5)));
+        assertEquals(1, next.restarts());
     }
 
     private static final class Branch {
