@@ -264,15 +264,22 @@ public final class Gateway implements Receiver {
 
     /// The next page of the bank's debits and credits, from a height and index on. At the end of the feed it waits
     /// briefly for news, so a reader can simply call again.
-    public CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, Duration timeout) {
-        if (fromHeight < 1 || fromIndex < 0)
-            throw new IllegalArgumentException("heights count from 1, and indexes from 0");
-        return read(
+    ///
+    /// @param restarts as the last page gave it. It fails with a `RestartedException` if a later restart ceremony may
+    ///     have replaced anything below the position
+    public CompletableFuture<Feed> feed(long fromHeight, int fromIndex, int restarts, long minHeight, Duration timeout) {
+        var position = new FeedPosition(fromHeight, fromIndex, restarts);
+        var reading = aboveFloor(
                 minHeight,
-                timeout,
                 (floor, deadline) -> engine.reads
                         .feed(fromHeight, fromIndex, floor, deadline)
                         .thenCompose(page -> engine.rosters.named(page, deadline)));
+        return call(timeout, deadline -> position.read(engine.certificates, () -> reading.apply(deadline)));
+    }
+
+    /// The same for a ledger that has had no restart ceremony.
+    public CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, Duration timeout) {
+        return feed(fromHeight, fromIndex, 0, minHeight, timeout);
     }
 
     /// The highest certified height seen, once that is at least `minHeight`.

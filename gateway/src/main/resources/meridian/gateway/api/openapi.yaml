@@ -182,13 +182,17 @@ paths:
     get:
       operationId: getFeed
       summary: The next page of the bank's debits and credits, proven to have nothing left out
-      description: At the end of the feed it waits briefly for news. Ask again from `next_height`.
+      description: At the end of the feed it waits briefly for news. Ask again from `next_height`, with the page's `restarts`.
       parameters:
         - { name: from_height, in: query, schema: { type: integer, format: int64, default: 1 } }
         - { name: from_index, in: query, schema: { type: integer, default: 0 } }
         - $ref: "#/components/parameters/MinHeight"
         - $ref: "#/components/parameters/OwnFloor"
         - $ref: "#/components/parameters/Timeout"
+        - name: restarts
+          in: query
+          description: As the last page gave it. If a later restart ceremony may have replaced anything below the position, the answer is 409 `restarted`, with the `from_height` and `restarts` to go on with.
+          schema: { type: integer, default: 0 }
       responses:
         "200":
           description: Every entry from the given position up to `next_height`.
@@ -591,10 +595,11 @@ components:
     Feed:
       type: object
       additionalProperties: true
-      required: [entries, next_height, as_of]
+      required: [entries, next_height, restarts, as_of]
       properties:
         entries: { type: array, items: { $ref: "#/components/schemas/FeedEntry" } }
         next_height: { type: integer, format: int64 }
+        restarts: { type: integer }
         as_of: { type: integer, format: int64 }
     FeedEntry:
       type: object
