@@ -16,6 +16,6 @@
 
 If the offered keys are in folders that have been swapped out, the new committee lacks them. Put those folders back, or hold another ceremony.
 
-**Test.** `RestartSignaturesTest.signersStayOutWhenTheirVolumesComeBack` and the test after it, and the last two of `BallotsTest`.
+**Test.** `RestartSignaturesTest.signersStayOutWhenTheirVolumesComeBack` and the test after it, and `BallotsTest`.
 
 **Cost.** After a ceremony, a node with an empty disk answers no gateway until it has caught up to the restart.

@@ -13,7 +13,7 @@ There are n banks that are not suspended, and q = ⌊2n/3⌋ + 1 are the consort
 - At most f banks lie, with n ≥ 3f + 1. Whoever holds a stolen governance key that a plan's roster names is one of them.
 - An honest bank uses its governance key in one folder, and does not roll back `banks/NAME/restart*`. It moves a node's `signed-restart-*` with the identity key. Data folders may be lost, copied, restored and swapped at any time.
 - The rosters that one ceremony's plans name are so alike that a consortium of one and a consortium of another share an honest bank. No bank votes under a roster that its own node knows to be outdated, so they differ only if banks were admitted or suspended in blocks that some signers lack.
-- For progress, q honest banks take part, one holds the ledger, and they stop starting ballots for long enough to finish one. A call-off needs its refusers to have the keys that the roster names.
+- For progress, q honest banks take part, with `--void-lost-blocks` if others stay away, one holds the ledger, and they stop starting ballots for long enough to finish one. A call-off needs its refusers to have the keys that the roster names.
 
 ## The rules
 
@@ -33,7 +33,7 @@ Only approvals restart the ledger, and their format is unchanged. So receipts, n
 
 **A way on.** Let the honest bank with the latest lock plan again, or any if none has one. The new ballot repeats that plan, with its q acceptances, and every honest bank may accept it. A bank that refuses a ballot says which number or lock is in the way, and locks only rise, so this bank is found. A bank whose report is not in an accepted plan may still vote for it. One whose nodes have passed it sets that branch aside first. A ballot's number may not exceed the clock in milliseconds, so a liar cannot use up the numbers, and honest ones, which count from 1, do not depend on clocks.
 
-**The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once the banks of all but f members have accepted, so the others and f liars are no quorum. `--void-lost-blocks` waives that: see [what no design keeps](bug-old-committee-returns.md).
+**The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key, with a twin beside the genesis. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once all but f of the banks with a member or standby have accepted, so the others and f liars are no quorum, even if lost blocks have swapped seats. `--void-lost-blocks` waives that: see [what no design keeps](bug-old-committee-returns.md).
 
 **No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so and a certificate that the plan keeps is as high. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies.
 

@@ -74,6 +74,9 @@ public final class FeedCommand implements Subcommand {
     @Nullable
     Path receiptFile;
 
+    /// The call for the next page then fails too, which is no outage.
+    private volatile boolean hasStopped;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
@@ -104,6 +107,7 @@ public final class FeedCommand implements Subcommand {
                 printEntries(page, out);
                 Terminal.out().flush();
             } catch (OutputFailure e) {
+                hasStopped = true;
                 throw e.advising("drop any rows from height " + from + " on, and go on with --height " + from
                         + (from == height && index > 0 ? " --index " + index : "")
                         + (known > 0 ? " --restarts " + known : ""));
@@ -127,7 +131,7 @@ public final class FeedCommand implements Subcommand {
             try {
                 return gateway.get(path);
             } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
-                if (!follow) throw e;
+                if (!follow || hasStopped) throw e;
                 if (failures == 0) Terminal.note(Causes.describe(e) + "; waiting at height " + fromHeight);
                 Thread.sleep(Math.min(PAUSE_MILLIS * (failures + 1L), LONGEST_PAUSE_MILLIS));
             }

@@ -122,13 +122,14 @@ public final class RestartCommand extends CommandGroup {
             @Parameters(paramLabel = "REPORT", arity = "1..*") List<Path> reports)
             throws IOException, InterruptedException {
         var promises = party.banks().stream().map(Promises::new).toList();
-        long highest =
-                promises.stream().mapToLong(own -> own.voter().highest()).max().orElse(0);
-        long number = Votes.requireNumber(Objects.requireNonNullElse(ballot, highest + 1));
-        if (number <= highest) throw new CommandFailure("--ballot must be above " + highest);
         Optional<PlanFile> locked = promises.stream()
                 .flatMap(own -> own.locked().stream())
                 .max(Comparator.comparingLong(file -> file.votes().number()));
+        long highest = promises.stream()
+                .mapToLong(own -> own.voter().highest())
+                .reduce(locked.map(file -> file.votes().number()).orElse(0L), Math::max);
+        long number = Votes.requireNumber(Objects.requireNonNullElse(ballot, highest + 1));
+        if (number <= highest) throw new CommandFailure("--ballot must be above " + highest);
         PlanFile file;
         if (locked.isPresent()) {
             Votes earlier = locked.get().votes();

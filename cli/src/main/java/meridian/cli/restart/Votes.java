@@ -31,11 +31,14 @@ public record Votes(
 
     static Votes fromJson(JsonNode file) {
         JsonNode earlier = Json.child(file, "carried_from");
+        long number = requireNumber(Json.integer(file, "ballot"));
+        long carried = Json.integer(earlier, "ballot");
+        require(carried >= 0 && carried < number, "'carried_from' is no earlier ballot");
         return new Votes(
-                requireNumber(Json.integer(file, "ballot")),
+                number,
                 Approvals.fromJson(Json.child(file, "accepted")),
                 Approvals.fromJson(Json.child(file, "confirmed")),
-                Json.integer(earlier, "ballot"),
+                carried,
                 Approvals.fromJson(earlier));
     }
 

@@ -1,15 +1,13 @@
 package meridian.replica.restart;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import meridian.protocol.committee.Committee;
-import meridian.protocol.committee.Member;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
 
 /// How a plan may void a certificate that none of its reports shows. Nothing here rests on what a disk holds or
 /// lacks, since a disk may be new or an old copy. The reports must have been verified.
@@ -31,27 +29,26 @@ public final class Doubt {
                 .toList();
     }
 
-    /// The members that may still vote, if they and f liars are a quorum. A report does not disarm a member, since
-    /// its disk may come back. Its bank's signature does, if the report shows that the bank has the node at hand.
+    /// The nodes that may still vote, if they and f liars are a quorum. Standbys count, since blocks that no report
+    /// has may have seated them. A report does not disarm a node, since its disk may come back. Its bank's
+    signature
+    /// does, if the report shows that the bank has the node at hand.
     ///
     /// @param signers the banks whose nodes abstain
     public static List<String> atLarge(Plan plan, Collection<String> signers) {
+        Roster roster = plan.banks().roster();
         Set<String> disarmed = reportsOf(plan)
                 .filter(report -> signers.contains(report.bank()))
                 .flatMap(report -> report.offers().stream().map(offer -> report.bank() + "/" + offer.node()))
                 .collect(Collectors.toSet());
-        Stream<Committee> swappedIn = plan.order().ends().stream()
-                .filter(end -> !end.equals(plan.last()))
-                .map(end -> requireNonNull(end.nextCommittee()));
-        for (Committee committee : Stream.concat(Stream.of(plan.banks().roster().committee()), swappedIn)
-                .toList()) {
-            List<String> free = committee.members().stream()
-                    .filter(member -> !disarmed.contains(member.bankName() + "/" + member.name()))
-                    .map(Member::name)
-                    .toList();
-            if (free.size() > committee.faults()) return free;
-        }
-        return List.of();
+        List<Node> free = roster.nodes().stream()
+                .filter(node -> roster.isSeated(node.name()) || roster.mayHoldSeat(node.withResting(false)))
+                .filter(node -> !disarmed.contains(roster.bank(node.bank()).name() + "/" + node.name()))
+                .toList();
+        long seats = free.stream().map(Node::bank).distinct().count();
+        return seats > roster.committee().faults()
+                ? free.stream().map(Node::name).toList()
+                : List.of();
     }
 
     private static Stream<Report> reportsOf(Plan plan) {

@@ -85,8 +85,29 @@ class BallotsTest extends CeremonySandbox {
         run("restart sign " + first);
 
         for (String node : LOST) swapVolume(node);
+        // One has its key from a backup, and the other is without the files beside the genesis.
+        Files.delete(dir.resolve("core-3/signed-restart-of-epoch-1"));
+        Files.delete(dir.resolve("core-4.signed-restart-of-epoch-1"));
         run("start core-3 core-4");
         eventually("both stay out", () -> nodesThatStayOut() == 2);
+
+        // The new committee lacks the keys that were offered, so it takes a second ceremony.
+        run("restart finish " + first);
+        report();
+        run(plan(second));
+        run("restart sign " + second);
+        fails("ends an earlier epoch", "restart finish " + first);
+        run("restart finish " + second);
+        awaitPayment();
+    }
+
+    @Test
+    void noPlanIsSignedUnaskedBelowABanksBooks() throws Exception {
+        run("restart report --highest-seen 0 --out " + root + as("B01", "B02", "B04"));
+        run("restart report --highest-seen 1000000 --out " + root + as("B03"));
+        fails("B03 may hold a certificate", plan(first));
+        run(plan(first) + " --void-lost-blocks");
+        fails("B03 may hold a certificate", "restart sign " + first);
     }
 
     /// Release 2.0.0 left only a file in the bank's folder.

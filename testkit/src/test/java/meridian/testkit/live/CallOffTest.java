@@ -65,6 +65,21 @@ class CallOffTest extends CeremonySandbox {
         fails("too few approvals: 0 of the 5", "restart finish " + file);
     }
 
+    /// All have reported, but the volumes of two members may yet come back.
+    @Test
+    void noPlanIsConfirmedWhileTheOldCommitteeCouldGoOn() throws Exception {
+        found(7);
+        run("down");
+        run("restart report --highest-seen 0 --out " + root);
+        run("restart plan --out " + file + files(PRESENT, "report") + files(List.of("B03", "B04"), "report"));
+        String signers = "restart sign " + file + as(PRESENT.toArray(String[]::new));
+        run(signers);
+        fails("too few approvals", "restart finish " + file);
+
+        run(signers + as("B03"));
+        run("restart finish " + file);
+    }
+
     private void planWhileCore2KeepsItsKey() throws IOException {
         found(7);
         run("down core-3 core-4");
