@@ -44,7 +44,8 @@ public record RestartMarks(NodeSettings node) {
     }
 
     private List<Path> prefixes() {
-        return List.of(node.identityKey().resolveSibling(MARK), node.genesis().resolveSibling(node.name() + "." + MARK));
+        return List.of(
+                node.identityKey().resolveSibling(MARK), node.genesis().resolveSibling(node.name() + "." + MARK));
     }
 
     private static Stream<Long> epochsAfter(Path prefix) {

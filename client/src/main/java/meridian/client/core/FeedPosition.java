@@ -23,7 +23,11 @@ record FeedPosition(long height, int index, int restarts) {
             requireOn(before);
             return reading.get().thenApply(page -> {
                 requireOn(certificates.epochs());
-                return new Feed(page.entries(), page.throughHeight(), page.asOf(), before.restarts().size());
+                return new Feed(
+                        page.entries(),
+                        page.throughHeight(),
+                        page.asOf(),
+                        before.restarts().size());
             });
         });
     }

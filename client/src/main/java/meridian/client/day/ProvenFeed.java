@@ -70,7 +70,9 @@ record ProvenFeed(Gateway gateway, Duration patience) {
         }
 
         private void askFrom(long height) {
-            next = height > toHeight ? null : feed.gateway.withOwnFloor().feed(height, 0, Feed.PRESENT, toHeight, feed.patience);
+            next = height > toHeight
+                    ? null
+                    : feed.gateway.withOwnFloor().feed(height, 0, Feed.PRESENT, toHeight, feed.patience);
         }
     }
 }

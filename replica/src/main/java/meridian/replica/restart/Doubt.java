@@ -29,10 +29,9 @@ public final class Doubt {
                 .toList();
     }
 
-    /// The nodes that may still vote, if they and f liars are a quorum. Standbys count, since blocks that no report
-    /// has may have seated them. A report does not disarm a node, since its disk may come back. Its bank's
-    signature
-    /// does, if the report shows that the bank has the node at hand.
+    /// The nodes that may still vote, if they and f liars are a quorum. Standbys count, since blocks that no
+    /// report has may have seated them. A report does not disarm a node, since its disk may come back. Its bank's
+    /// signature does, if the report shows that the bank has the node at hand.
     ///
     /// @param signers the banks whose nodes abstain
     public static List<String> atLarge(Plan plan, Collection<String> signers) {
