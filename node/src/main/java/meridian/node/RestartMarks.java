@@ -12,8 +12,8 @@ import meridian.replica.restart.Abstention;
 import meridian.transport.process.DurableFiles;
 
 /// Empty files beside a node's identity key, one for each epoch whose restart its bank has signed. No node is heard
-/// without that key, so they bind it on any data folder. Each has a twin beside the genesis, in case the key comes back
-/// from a backup. They stay after the restart, since an old disk may return.
+/// without that key, so they bind it on any data folder. Each has a twin beside the genesis, in case the key comes
+/// back from a backup. They stay after the restart, since an old disk may return.
 public record RestartMarks(NodeSettings node) {
     /// With an epoch, the name of a file in a bank's own folder. It is all that 1.0.0 and 2.0.0 kept of a signature.
     public static final String APPROVED = "restart-of-epoch-";

@@ -122,7 +122,7 @@ public final class FeedCommand implements Subcommand {
         }
     }
 
-    /// With `--follow`, it waits through any outage. It fails if a restart ceremony may have replaced what it has read.
+    /// With `--follow`, it waits through any outage. It fails if a restart may have replaced what it has read.
     private byte[] page(BankGateway gateway, long fromHeight, long known) throws InterruptedException {
         int fromIndex = fromHeight == height ? index : 0;
         String path = "/v1/feed?timeout_ms=8000&from_height=" + fromHeight + "&from_index=" + fromIndex
