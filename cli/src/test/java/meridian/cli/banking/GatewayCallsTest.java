@@ -112,8 +112,12 @@ class GatewayCallsTest {
 
     @Test
     void aFollowerWaitsThroughAnOutageAndGoesOnWhereItWas() {
-        answers.addAll(
-                List.of("200 {'as_of': 9, 'next_height': 10, 'restarts': 0, 'entries': []}", HANG_UP, HANG_UP, "503 {}", "429 {}"));
+        answers.addAll(List.of(
+                "200 {'as_of': 9, 'next_height': 10, 'restarts': 0, 'entries': []}",
+                HANG_UP,
+                HANG_UP,
+                "503 {}",
+                "429 {}"));
         answers.add("200 {'as_of': 12, 'next_height': 13, 'restarts': 1, 'entries': []}");
         var command = CommandLine.populateCommand(
                 new FeedCommand(), "B02", "--follow", "--dir", cluster.dir().toString());

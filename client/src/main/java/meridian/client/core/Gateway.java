@@ -265,8 +265,7 @@ public final class Gateway implements Receiver {
     /// The next page of the bank's debits and credits, from a height and index on. At the end of the feed it waits
     /// briefly for news, so a reader can simply call again.
     ///
-    /// @param restarts as the last page gave it. It fails with a `RestartedException` if a later restart ceremony
-    may
+    /// @param restarts as the last page gave it. It fails with a `RestartedException` if a later ceremony may
     ///     have replaced anything below the position
     public CompletableFuture<Feed> feed(
             long fromHeight, int fromIndex, int restarts, long minHeight, Duration timeout) {

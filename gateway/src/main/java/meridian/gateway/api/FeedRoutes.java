@@ -65,7 +65,8 @@ final class FeedRoutes {
                 .handle((receipt, _) -> receipt)
                 .thenCompose(receipt -> {
                     if (receipt != null && isParty(gateway.bank(), receipt)) return found.apply(receipt);
-                    return floor.thenCompose(least -> gateway.feed(height, index, Feed.PRESENT, least, call.readTimeout()))
+                    return floor.thenCompose(
+                                    least -> gateway.feed(height, index, Feed.PRESENT, least, call.readTimeout()))
                             .thenComposeAsync(
                                     feed -> hasOperation(feed, height, index)
                                             ? gateway.receiptAt(height, index, call.readTimeout())

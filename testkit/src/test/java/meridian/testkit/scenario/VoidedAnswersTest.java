@@ -104,7 +104,11 @@ class VoidedAnswersTest {
         long position = abandoned.consortium.height() + 1;
         restarted.holdCeremony();
         restarted.alice.bank().waitFor(Await.COMMIT);
-        long paidAt = restarted.consortium.awaitCertificate(restarted.alice.pay(restarted.bob, 1)).answer().height();
+        long paidAt = restarted
+                .consortium
+                .awaitCertificate(restarted.alice.pay(restarted.bob, 1))
+                .answer()
+                .height();
         assertTrue(paidAt < position);
         restarted.consortium.runFor(ofSeconds(60));
         assertTrue(restarted.consortium.height() > position);
