@@ -33,7 +33,7 @@ final class Pay {
         Operation cancel = new Operation().kind(Operation.KindEnum.CANCEL).id(UUID.randomUUID());
         expect(StatusEnum.CANCELLED, api.submitOperation(cancel, WAIT_MS, null, null, null, null, null).getStatus());
         expect(paid.getHeight(), api.getTransfer(first.getId(), null, null, WAIT_MS).getHeight());
-        expect(first.getId(), api.getFeed(paid.getHeight(), paid.getIndex(), paid.getHeight(), true, WAIT_MS).getEntries().get(0).getId());
+        expect(first.getId(), api.getFeed(paid.getHeight(), paid.getIndex(), paid.getHeight(), true, WAIT_MS, 0).getEntries().get(0).getId());
         expect("B01", api.getStatus().getBank());
         expect(true, api.getLedger(null, null, WAIT_MS).getDay() >= 1);
 
