@@ -32,6 +32,11 @@ final class DataLabel implements FollowerListener {
         }
     }
 
+    /// Whether the folder has held a certificate.
+    boolean exists() {
+        return written;
+    }
+
     @Override
     public void certified(Certificate<Commit> certificate, EpochChain epochs) {
         if (written) return;

@@ -4,7 +4,6 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import meridian.node.hashing.VectorHashing;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Role;
 import meridian.replica.follower.Departure;
@@ -37,7 +36,6 @@ public final class NodeMain {
             });
             OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
-            VectorHashing.start();
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
             start(settings, genesis, ports.apply(settings, genesis));

@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import meridian.node.hashing.VectorHashing;
 import meridian.node.http.Access;
 import meridian.node.http.NodeApi;
 import meridian.node.monitor.Monitor;
@@ -89,6 +90,8 @@ public final class NodeProcess implements AutoCloseable {
         replica.follower().listen(label);
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
+        if (label.exists()) QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
+        else VectorHashing.start();
         replica.start();
         network.start(ports.wrap(monitor.observing(replica)));
 

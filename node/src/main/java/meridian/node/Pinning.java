@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Sha256;
@@ -45,7 +46,7 @@ final class Pinning implements FollowerListener {
     private final Set<PublicKey> revoked = new LinkedHashSet<>();
     private Consumer<Roster> network = _ -> {};
     private BooleanSupplier isLevel = () -> false;
-    private Roster own;
+    private volatile Roster own;
     private long ownHeight;
     private boolean needsGiven;
 
@@ -61,6 +62,11 @@ final class Pinning implements FollowerListener {
     synchronized void tell(Consumer<Roster> listener, BooleanSupplier isLevelWithPeers) {
         network = listener;
         isLevel = isLevelWithPeers;
+    }
+
+    /// The newest that this node has executed.
+    Committee committee() {
+        return own.committee();
     }
 
     synchronized Roster roster() {

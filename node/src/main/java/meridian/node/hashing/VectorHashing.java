@@ -6,6 +6,7 @@ import static java.lang.System.Logger.Level.INFO;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import meridian.protocol.crypto.BulkHasher;
 import meridian.protocol.crypto.Hash;
@@ -34,6 +35,8 @@ public final class VectorHashing {
     /// Compiled vector code takes a third of this for a message in each lane, and partly compiled code takes longer.
     private static final long COMPILED_NANOS = 4_000;
 
+    private static final AtomicBoolean HAS_STARTED = new AtomicBoolean();
+
     enum Result {
         COMPILED,
         SLOW,
@@ -52,9 +55,9 @@ public final class VectorHashing {
     }
 
     /// Does nothing unless the processor has vectors of 512 bits, and the JVM was started with
-    /// `--add-modules=jdk.incubator.vector`.
+    /// `--add-modules=jdk.incubator.vector`. A second call does nothing either.
     public static void start() {
-        if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) return;
+        if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty() || HAS_STARTED.getAndSet(true)) return;
         Thread.ofPlatform().name("hash-warm-up").daemon().start(() -> {
             if (Compression.isNative()) adopt(new VectorHashing(new LaneHasher()).warmUp());
             else LOG.log(INFO, "this processor has no vectors of 512 bits to hash trees on");

@@ -16,6 +16,8 @@ final class FirstLoad {
     private final Runnable load;
     private boolean mayWait;
     private boolean standsStill;
+    private boolean isHeld;
+    private boolean isDue;
     private boolean hasBegun;
 
     FirstLoad(Follower follower, Runnable load) {
@@ -26,6 +28,16 @@ final class FirstLoad {
     /// Before the node starts. Without this it loads at once, as one must that has no peers to hear from.
     void allowWaiting() {
         mayWait = true;
+    }
+
+    /// Before the node starts. Nothing is loaded until [#release].
+    void hold() {
+        isHeld = true;
+    }
+
+    void release() {
+        isHeld = false;
+        if (isDue) begin();
     }
 
     /// The block log is open.
@@ -51,7 +63,8 @@ final class FirstLoad {
     }
 
     void begin() {
-        if (hasBegun) return;
+        isDue = true;
+        if (hasBegun || isHeld) return;
         hasBegun = true;
         load.run();
     }

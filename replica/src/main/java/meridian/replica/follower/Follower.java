@@ -105,6 +105,12 @@ public final class Follower implements Part {
         firstLoad.allowWaiting();
     }
 
+    /// Keeps it from loading its state until the result is run. Call before [#start].
+    public Runnable holdLoading() {
+        firstLoad.hold();
+        return () -> blocks.loop().post(firstLoad::release);
+    }
+
     /// Has it execute whatever it is handed, and draw no conclusion from the handovers that it knows, which the restart
     /// under rehearsal may overrule. Call before [#start].
     public void rehearse() {

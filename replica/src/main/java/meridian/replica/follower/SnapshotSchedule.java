@@ -1,6 +1,7 @@
 package meridian.replica.follower;
 
 import java.time.Duration;
+import meridian.protocol.proof.AccountLeaf;
 import meridian.protocol.roster.Role;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
@@ -15,6 +16,11 @@ final class SnapshotSchedule {
     private static final long WORK_PER_MILLI = 80;
     /// A larger state is written less often, so that the bytes written for each operation stay the same.
     private static final long ACCOUNTS_PER_WORK = 24;
+    /// A member of a small ledger does not wait for a whole unit. A small state is written in no time, while a cold
+    /// member on a shared host needs over ten seconds to replay a unit of small blocks.
+    private static final long MEMBERS_LEAST_UNIT = 50_000;
+    /// An operator who asks for rarer snapshots gets them on a small ledger too.
+    private static final long MEMBERS_MOST_PER_UNIT = 12;
     /// A node that is catching up has better things to do, up to a point.
     private static final long UNITS_WHILE_CATCHING_UP = 48;
     /// So has every node for this long after a gap of this length. The first block after an outage would pass a tick
@@ -28,7 +34,8 @@ final class SnapshotSchedule {
     private static final long MEMBERS_MOST_BLOCKS = 4096;
 
     private final long unit;
-    private final long tickMillis;
+    private final long membersLeastUnit;
+    private long membersUnit;
     private long frozenWork;
     private long blocks;
     private long timeMillis;
@@ -36,7 +43,14 @@ final class SnapshotSchedule {
 
     SnapshotSchedule(long snapshotWork, long accounts) {
         unit = Math.max(snapshotWork, accounts / ACCOUNTS_PER_WORK);
-        tickMillis = Math.max(1, unit / WORK_PER_MILLI);
+        membersLeastUnit = Math.max(MEMBERS_LEAST_UNIT, snapshotWork / MEMBERS_MOST_PER_UNIT);
+        sized(accounts * AccountLeaf.CELL_BYTES);
+    }
+
+    /// The state has this size now.
+    void sized(long stateBytes) {
+        long accounts = stateBytes / AccountLeaf.CELL_BYTES;
+        membersUnit = Math.min(unit, Math.max(membersLeastUnit, accounts / ACCOUNTS_PER_WORK));
     }
 
     void restored(long snapshotWork, long ledgerMillis) {
@@ -49,6 +63,7 @@ final class SnapshotSchedule {
     /// @param place the node's position in the roster, by which those that skip turns skip different ones
     boolean isDue(long work, long ledgerMillis, Role role, int place, boolean catchingUp) {
         blocks++;
+        long tickMillis = tickMillis(role);
         // Wrong clocks can hold ledger time still for any length of time, and the replay must stay bounded then too.
         boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
         if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
@@ -57,20 +72,28 @@ final class SnapshotSchedule {
         long putOff = catchingUp ? UNITS_WHILE_CATCHING_UP : ledgerMillis < settledMillis ? UNITS_AFTER_OUTAGE : 0;
         if (!ticked || work - frozenWork < putOff * unit) return false;
         if (role == Role.CORE && blocks >= MEMBERS_MOST_BLOCKS) return true;
-        return (work / unit + place) / spacing(role) > (frozenWork / unit + place) / spacing(role);
+        return (work / unit(role) + place) / spacing(role) > (frozenWork / unit(role) + place) / spacing(role);
     }
 
     /// The time from one snapshot to the next, if work goes on as it has since the last. The elapsed time alone would
     /// not do: writing that is paced by it misses the next tick too, once it has missed one.
     long periodNanos(long elapsedNanos, long work, Role role) {
-        long unitsNanos = (long) ((double) elapsedNanos * unit * spacing(role) / Math.max(1, work));
+        long unitsNanos = (long) ((double) elapsedNanos * unit(role) * spacing(role) / Math.max(1, work));
         return Math.min(
-                elapsedNanos, Math.max(unitsNanos, Duration.ofMillis(tickMillis).toNanos()));
+                elapsedNanos, Math.max(unitsNanos, Duration.ofMillis(tickMillis(role)).toNanos()));
     }
 
     void taken(long work) {
         frozenWork = work;
         blocks = 0;
+    }
+
+    private long unit(Role role) {
+        return role == Role.CORE ? membersUnit : unit;
+    }
+
+    private long tickMillis(Role role) {
+        return Math.max(1, unit(role) / WORK_PER_MILLI);
     }
 
     /// Only a member's restart keeps banks waiting.

@@ -85,6 +85,7 @@ final class Snapshotter {
         frozenNanos = now;
         schedule.taken(frozenWork);
         Snapshot snapshot = ledger.snapshot(follower.settings().chunkLevel());
+        schedule.sized(snapshot.manifest().stateBytes());
         long nextHeight = ledger.height() + 1;
         follower.withBlocks(store -> store.log().expectReplayFrom(nextHeight));
         long writingNanos = periodNanos / (copiesAhead ? 3 : 8);

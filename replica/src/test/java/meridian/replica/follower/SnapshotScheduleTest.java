@@ -11,7 +11,7 @@ class SnapshotScheduleTest {
     /// So the ledger clock ticks every 8 s.
     private static final long UNIT = 640_000;
 
-    private final SnapshotSchedule schedule = new SnapshotSchedule(UNIT, 0);
+    private final SnapshotSchedule schedule = new SnapshotSchedule(UNIT, 15_360_000);
 
     @Test
     void theFirstSecondsAfterAnOutageAreLeftToService() {
@@ -47,6 +47,18 @@ class SnapshotScheduleTest {
             schedule.taken(50L * block);
             sinceSnapshot = 0;
         }
+    }
+
+    @Test
+    void aMemberOfASmallLedgerHasLittleToReplayUntilItsStateHasGrown() {
+        var small = new SnapshotSchedule(UNIT, 10_000);
+        small.restored(0, 10_000);
+        assertFalse(small.isDue(UNIT / 10, 11_000, Role.STANDBY, 0, false));
+        assertTrue(small.isDue(UNIT / 10, 12_000, Role.CORE, 0, false));
+        small.taken(UNIT / 10);
+
+        small.sized(255 << 20);
+        assertFalse(small.isDue(UNIT / 2, 16_000, Role.CORE, 0, false));
     }
 
     private boolean isDue(long work, long ledgerMillis) {

@@ -54,10 +54,16 @@ public final class LiveCluster implements AutoCloseable {
 
     /// The smallest that tolerates a fault: four members, each of its own bank.
     static LiveCluster ofFour(Path dir) throws IOException, InterruptedException {
+        return ofFour(dir, 0, 0);
+    }
+
+    /// Each standby is of one more bank.
+    static LiveCluster ofFour(Path dir, int standbys, int watchers) throws IOException, InterruptedException {
+        int banks = 4 + standbys;
         return new LiveCluster(
                 dir,
-                "up --cores 4 --banks 4 --accounts 400 --standbys 0 --watchers 0 --gateways 1 --base-port "
-                        + TestPorts.freeBase());
+                "up --cores 4 --banks %d --accounts %d --standbys %d --watchers %d --gateways 1 --base-port %d"
+                        .formatted(banks, 100 * banks, standbys, watchers, TestPorts.freeBase()));
     }
 
     /// Starts the stopped cluster in `dir`, whatever its size.

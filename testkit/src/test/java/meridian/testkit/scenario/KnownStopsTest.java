@@ -10,46 +10,17 @@ import java.util.List;
 import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.roster.Parameter;
-import meridian.replica.follower.FollowerSettings;
 import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
-import meridian.testkit.simulation.machine.Costs;
 import meridian.testkit.simulation.search.Overload;
 import org.junit.jupiter.api.Test;
 
 /// The README's known issues in which the ledger stops, or is late to resume.
 class KnownStopsTest {
-    /// A small block takes about a kilobyte.
-    private static final long NANOS_PER_STORED_BYTE = 5000;
-
-    /// The default spacing of snapshots leaves thousands of small blocks to replay. On twelve shared cores, cold
-    /// members
-    /// took about 5 ms for each.
-    @Test
-    @KnownBug("waited 10000 ms")
-    void membersThatShareCoresResumeWithinTenSecondsOfABlackout() {
-        FollowerSettings usual = FollowerSettings.defaults();
-        Consortium consortium = Simulation.withSeed(1)
-                .cores(4)
-                .banks(2)
-                .tuned(tuning -> tuning.with(tuning.follower().withSizes(usual.snapshotWork(), 1, 16 << 10)))
-                .start();
-        var traffic = consortium.startTraffic(100);
-        consortium.runFor(ofSeconds(20));
-        traffic.stop();
-        consortium.members().forEach(Host::cutPower);
-
-        var cold = new Costs(0, 0, 0, 0, 0, NANOS_PER_STORED_BYTE, 0);
-        consortium.members().forEach(member -> member.limitCores(1, cold));
-        consortium.members().forEach(Host::start);
-
-        Plots.assertServes(consortium);
-    }
-
     @Test
     @KnownBug("a light load is not served")
     void aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes() {

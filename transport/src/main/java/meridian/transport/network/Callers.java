@@ -5,6 +5,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,10 @@ final class Callers {
     @Nullable
     RemoteGateway gateway(Peer.Gateway peer) {
         return gateways.get(peer);
+    }
+
+    synchronized List<Peer.Node> nodes() {
+        return nodes.keySet().stream().map(NodeLane::node).toList();
     }
 
     long refusals() {

@@ -8,9 +8,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -37,6 +40,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     private final Callers callers;
     private final EventLoop loopback;
     private final @Nullable Acceptor acceptor;
+    private volatile Predicate<Peer.Node> wanted = _ -> true;
 
     private TlsNetwork(Endpoint endpoint, @Nullable InetSocketAddress listen) {
         this.endpoint = endpoint;
@@ -76,6 +80,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
     public void start(Receiver receiver) {
         endpoint.start(receiver);
         nodes.values().forEach(RemoteNode::hurry);
+    }
+
+    /// Has it dial only these nodes, and those that have dialled in. Any other is as one that cannot be reached.
+    public void dialOnly(Predicate<Peer.Node> these) {
+        wanted = these;
+    }
+
+    /// The core and standby nodes that have a connection to this one.
+    public Set<Peer.Node> urgentCallers() {
+        return callers.nodes().stream().filter(endpoint.directory()::isUrgent).collect(Collectors.toSet());
     }
 
     /// Follows a change of the roster: cuts off revoked keys, and redials nodes that have moved.
@@ -120,13 +134,17 @@ public final class TlsNetwork implements Network, AutoCloseable {
             IoThreads.execute(loopback, () -> {
                 if (endpoint.isRunning()) endpoint.receiver().receive(to, message);
             });
-        } else if (to instanceof Peer.Node peer && (nodes.containsKey(peer) || isListed(peer))) {
+        } else if (to instanceof Peer.Node peer && (nodes.containsKey(peer) || mayDial(peer))) {
             node(peer).send(message.lane(), frame);
         } else {
             RemoteGateway gateway = to instanceof Peer.Gateway peer ? callers.gateway(peer) : null;
             if (gateway != null) gateway.send(message.lane(), frame);
             else endpoint.traffic(message.lane()).droppedMessages.increment();
         }
+    }
+
+    private boolean mayDial(Peer.Node peer) {
+        return isListed(peer) && wanted.test(peer);
     }
 
     private boolean isListed(Peer peer) {

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Limits;
@@ -56,6 +57,22 @@ class DeliveryTest {
             assertEquals(new Delivery(A, onVotesLane(i)), atB.next());
             assertEquals(new Delivery(A, onVotesLane(i)), atA.next());
         }
+    }
+
+    @Test
+    void aNodeThatIsNotWantedIsDialledOnlyOnceItHasDialledIn() throws Exception {
+        var b = sandbox.node(B, atB);
+        var a = sandbox.node(A, atA);
+        a.dialOnly(_ -> false);
+        a.send(B, onVotesLane(1));
+        assertEquals(Set.of(), a.urgentCallers());
+
+        b.send(A, onVotesLane(2));
+        assertEquals(new Delivery(B, onVotesLane(2)), atA.next());
+        a.send(B, onVotesLane(3));
+
+        assertEquals(new Delivery(A, onVotesLane(3)), atB.next());
+        assertEquals(Set.of(B), a.urgentCallers());
     }
 
     @Test
