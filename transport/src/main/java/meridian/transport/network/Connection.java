@@ -49,6 +49,10 @@ final class Connection extends ByteToMessageDecoder {
 
     private static final int HANDSHAKE_TICKS = 20;
 
+    /// A watcher gives way to the other processes of its host, and may not run for seconds. No payment waits for it,
+    /// and a new handshake for each of its links would keep it starved.
+    private static final int WATCHER_TICKS = 40;
+
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
     private static final int GATEWAY_MESSAGE_BYTES = 4 * Limits.BATCH_BYTES;
 
@@ -191,16 +195,28 @@ final class Connection extends ByteToMessageDecoder {
 
     private void tick() {
         if (!greeted) {
-            if (++silentTicks > HANDSHAKE_TICKS) close("silent: the peer did not finish the handshake");
+            if (isSilentFor(HANDSHAKE_TICKS)) close("silent: the peer did not finish the handshake");
             return;
         }
-        if (channel.config().isAutoRead() && ++silentTicks > SILENT_TICKS) {
-            close("silent: nothing heard for " + SILENT_TICKS * TICK_MILLIS + " ms");
+        if (channel.config().isAutoRead() && isSilentFor(SILENT_TICKS)) {
+            close("silent: nothing heard for " + (silentTicks - 1) * TICK_MILLIS + " ms");
         } else if (wrote || !channel.isWritable()) {
             wrote = false;
         } else {
             send(Frames.ping());
         }
+    }
+
+    /// Counts one more tick.
+    private boolean isSilentFor(int usualTicks) {
+        return ++silentTicks > usualTicks && (silentTicks > WATCHER_TICKS || !hasWatcher());
+    }
+
+    private boolean hasWatcher() {
+        Directory directory = handshake.endpoint().directory();
+        Stream.Remote remote = streams.first().remote();
+        return directory.isWatcher(handshake.endpoint().self())
+                || directory.isWatcher(remote == null ? handshake.callee() : remote.hello().sender());
     }
 
     private void send(ByteBuffer frame) {

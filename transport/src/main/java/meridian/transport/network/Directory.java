@@ -55,6 +55,10 @@ record Directory(Roster roster) {
         };
     }
 
+    boolean isWatcher(Peer peer) {
+        return lists(peer) && !isUrgent(peer);
+    }
+
     /// Whether this peer's messages can be on the path of a payment, now or after a swap.
     boolean isUrgent(Peer peer) {
         if (!(peer instanceof Peer.Node(String name))) return true;

@@ -169,6 +169,30 @@ class DeliveryTest {
     }
 
     @Test
+    void aStarvedWatcherKeepsItsConnectionThroughASilenceThatCostsAMemberTwo() throws Exception {
+        var key = Sandbox.newKey();
+        var listen = FreePorts.next();
+        try (var toWatcher = new Wire(listen);
+                var toB = new Wire(sandbox.entry(B).address())) {
+            Peer.Node watcher = sandbox.addWatcher("w", key, toWatcher.address());
+            sandbox.node(Sandbox.LEDGER, watcher, key, listen, new Inbox());
+            sandbox.node(B, atB);
+            var a = sandbox.node(A, atA);
+            a.update(sandbox.roster.with(sandbox.entry(B).withAddress(toB.address())));
+            a.send(watcher, onVotesLane(1));
+            assertEquals(new Change(watcher, true), atA.nextChange());
+            a.send(B, onVotesLane(1));
+
+            toWatcher.cut();
+            for (int i = 0; i < 2; i++) {
+                assertEquals(new Change(B, true), atA.nextChange());
+                toB.cut();
+                assertEquals(new Change(B, false), atA.nextChange());
+            }
+        }
+    }
+
+    @Test
     void aNodeIsFollowedToItsNewAddress() throws Exception {
         sandbox.node(B, atB);
         var a = sandbox.node(A, atA);
