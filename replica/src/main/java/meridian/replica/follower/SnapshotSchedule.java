@@ -16,11 +16,11 @@ final class SnapshotSchedule {
     private static final long WORK_PER_MILLI = 80;
     /// A larger state is written less often, so that the bytes written for each operation stay the same.
     private static final long ACCOUNTS_PER_WORK = 24;
-    /// A member of a small ledger does not wait for a whole unit. A small state is written in no time, while a cold
-    /// member on a shared host needs over ten seconds to replay a unit of small blocks.
-    private static final long MEMBERS_LEAST_UNIT = 50_000;
+    /// On a small ledger, members and standbys go by a part of the unit. A small state is written in no time, while
+    /// a cold node on a shared host needs over ten seconds to replay a unit of small blocks.
+    private static final long LEAST_PART = 50_000;
     /// An operator who asks for rarer snapshots gets them on a small ledger too.
-    private static final long MEMBERS_MOST_PER_UNIT = 12;
+    private static final long MOST_PARTS = 12;
     /// A node that is catching up has better things to do, up to a point.
     private static final long UNITS_WHILE_CATCHING_UP = 48;
     /// So has every node for this long after a gap of this length. The first block after an outage would pass a tick
@@ -34,8 +34,8 @@ final class SnapshotSchedule {
     private static final long MEMBERS_MOST_BLOCKS = 4096;
 
     private final long unit;
-    private final long membersLeastUnit;
-    private long membersUnit;
+    private final long leastPart;
+    private long part;
     private long frozenWork;
     private long blocks;
     private long timeMillis;
@@ -43,14 +43,14 @@ final class SnapshotSchedule {
 
     SnapshotSchedule(long snapshotWork, long accounts) {
         unit = Math.max(snapshotWork, accounts / ACCOUNTS_PER_WORK);
-        membersLeastUnit = Math.max(MEMBERS_LEAST_UNIT, snapshotWork / MEMBERS_MOST_PER_UNIT);
+        leastPart = Math.max(LEAST_PART, snapshotWork / MOST_PARTS);
         sized(accounts * AccountLeaf.CELL_BYTES);
     }
 
     /// The state has this size now.
     void sized(long stateBytes) {
         long accounts = stateBytes / AccountLeaf.CELL_BYTES;
-        membersUnit = Math.min(unit, Math.max(membersLeastUnit, accounts / ACCOUNTS_PER_WORK));
+        part = Math.min(unit, Math.max(leastPart, accounts / ACCOUNTS_PER_WORK));
     }
 
     void restored(long snapshotWork, long ledgerMillis) {
@@ -89,7 +89,7 @@ final class SnapshotSchedule {
     }
 
     private long unit(Role role) {
-        return role == Role.CORE ? membersUnit : unit;
+        return role == Role.CORE || role == Role.STANDBY ? part : unit;
     }
 
     private long tickMillis(Role role) {

@@ -53,7 +53,7 @@ class SnapshotScheduleTest {
     void aMemberOfASmallLedgerHasLittleToReplayUntilItsStateHasGrown() {
         var small = new SnapshotSchedule(UNIT, 10_000);
         small.restored(0, 10_000);
-        assertFalse(small.isDue(UNIT / 10, 11_000, Role.STANDBY, 0, false));
+        assertFalse(small.isDue(UNIT / 10, 11_000, Role.WATCHER, 0, false));
         assertTrue(small.isDue(UNIT / 10, 12_000, Role.CORE, 0, false));
         small.taken(UNIT / 10);
 

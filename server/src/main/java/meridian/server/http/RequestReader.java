@@ -153,8 +153,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         var request = new Request(head, channel.eventLoop());
         party = shares.of(routes.partyOf(request));
         boolean isKnown = shares.isKnown(party);
-        if (isKnown && owner == null) takeConnection();
+        boolean isFirst = isKnown && owner == null;
+        if (isFirst) takeConnection();
         Routes.Handler handler = routes.admit(request);
+        if (isFirst) AcceptQueue.requireFresh(channel, request.timeLimit());
         current = new Exchange(request, handler, party, limits.bodyBytes());
         current.makeRoom(HttpUtil.getContentLength(head, 0L));
         if (isKnown) current.chargeOverhead();

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,8 @@ import meridian.transport.io.IoThreads;
 import meridian.transport.process.StartupException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,6 +57,11 @@ class HttpServerTest {
         routes.add("POST", "/slow", _ -> _ -> {
             slowStarted.complete(null);
             return slow;
+        });
+        routes.add("POST", "/within/{seconds}", head -> {
+            var timeout = Duration.ofSeconds(Long.parseLong(head.pathParameter("seconds")));
+            head.limitTime(new Request.TimeLimit(timeout, () -> null));
+            return Handler.immediate(_ -> Response.text(200, "text/plain", "done"));
         });
         routes.get("/release/{word}", Handler.immediate(request -> {
             threads.next().execute(() -> slow.complete(Response.text(200, "text/plain", "first")));
@@ -94,6 +102,26 @@ class HttpServerTest {
     void pipelinedAnswersKeepTheOrderOfTheirRequests() throws Exception {
         String answers = exchange("POST /slow HTTP/1.1\r\n" + HEADERS + "\r\nGET /release/second HTTP/1.1\r\n" + LAST);
         assertTrue(answers.contains("first") && answers.indexOf("first") < answers.indexOf("second"), answers);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void noWorkIsDoneForACallWhoseTimeRanOutBeforeItsConnectionWasAccepted() throws Exception {
+        var starved = new CompletableFuture<Void>();
+        threads.next().execute(starved::join);
+        try (var late = connect();
+                var patient = connect()) {
+            late.getOutputStream().write(("POST /within/1 HTTP/1.1\r\n" + LAST).getBytes(UTF_8));
+            patient.getOutputStream().write(("POST /within/600 HTTP/1.1\r\n" + LAST).getBytes(UTF_8));
+            Thread.sleep(1200);
+            starved.complete(null);
+
+            String refusal = new String(late.getInputStream().readAllBytes(), UTF_8);
+            assertTrue(refusal.startsWith("HTTP/1.1 429") && refusal.contains("did nothing"), refusal);
+            assertTrue(new String(patient.getInputStream().readAllBytes(), UTF_8).endsWith("done"));
+        } finally {
+            starved.complete(null);
+        }
     }
 
     @Test
