@@ -1,27 +1,35 @@
-# Service does not resume within 10 s of a blackout on shared machines
+# Service did not resume within 10 s of a blackout on shared machines
 
-**Found by** the fault runs, and again by a model-run record of clients' requests. It is open.
+**Found by** the fault runs, and again by a model-run record of clients' requests.
 
 **How it showed.** With 7 members, 7 standbys, 10 watchers and 4 gateway processes on eight cores, the last bank paid 11 to 24 s
-after five members answered, in six runs. Other work shared those cores during them.
+after five members answered. `chaos` on twelve cores took 12.4 to over 21 s.
 
-**Where the time goes.** Each thread's CPU time was read when the last bank had paid, in three of those runs.
+**Cause.** There were three. [The third](bug-abandoned-calls.md) has its own entry.
 
-| Process | CPU-seconds each | Largest parts |
-|---|---|---|
-| Member | 5.1 to 8.5 | The socket threads about 45%, the quick compiler 15%, and execution under 5% |
-| Standby | 4.3 to 7.3 | The same |
-| Watcher | 5.5 to 9.5 | The socket threads about 27%, and a fifth for warming up vector hashing and its compiler |
-| Gateway | 4.3 to 7.6 | Its loops and queries about 38%, and the quick compiler a fifth |
+1. *Every process did everything at once.* Standbys and watchers took 60% of the machine, and service needs neither. They loaded, warmed up
+   vector hashing, and made most of some 2,500 TLS connections in cold code, whose other ends were the members. A member's replay needed 0.3 s
+   of its execution thread, and took 13 s by the clock.
+2. *Snapshots were spaced for 15 million accounts,* whatever the size of the state. A ledger of small blocks could have thousands to replay, and the
+   members of a fault run had seldom any snapshot at all.
 
-Standbys and watchers take 60% of the machine, and service needs neither. One run made 2,504 connections, each with a TLS handshake in cold code,
-of which 1,625 were still open. Links that fall silent on the starved cores are dialled again, which starves them further. Replay is not the
-cause at this size: its 711 blocks took 10 s by the clock and about 0.2 s of the execution thread.
+**Fix.** Work that no payment waits for waits itself, for a bounded time: `QuietStart`. It needs no message and no knowledge of hosts, because a
+call is the signal. A node that is dialled answers, so a standby that was just seated is never held back, which is what sank
+[the turns](cheap-start.md). It takes more than f callers to wake one, since a wiped member dials everybody, and watchers may have survived.
 
-**A second cause,** at other sizes: `Work` weighs a block as 50 operations, where a cold replay costs about 300. A ledger of small blocks
-can therefore have 12,500 to replay.
+And the span between snapshots now shrinks with the state, down to a twelfth, at the same bytes written for each operation. Raising
+`Work.PER_BLOCK` was rejected on paper: it would have left a small ledger with 625,000 operations to replay.
 
-**To try.** Standbys and watchers dial nobody but one member, load nothing and warm nothing up until the ledger runs, they learn of a seat, or a
-deadline passes. Members dial no watcher until then.
+| The 28 processes, killed twice for each build | Last bank, s after five members answer | CPU-seconds by then: standbys and watchers | Members | Gateways |
+|---|---|---|---|---|
+| Before | 17.7, 19.3 | 114, 123 | 50, 51 | 26, 29 |
+| With both changes | 7.1, 6.2 | 46, 42 | 40, 34 | 22, 19 |
 
-**Test.** `KnownStopsTest.membersThatShareCoresResumeWithinTenSecondsOfABlackout` shows the second cause.
+That ledger has about 600 blocks, so the gain is the quiet start's. What standbys and watchers still use is mostly their JVMs' start.
+
+**Tests.** `QuietRestartTest` on real processes, `QuietStartTest`, `DeliveryTest.aNodeThatIsNotWantedIsDialledOnlyOnceItHasDialledIn`,
+`BlackoutTest` and `SnapshotScheduleTest`.
+
+**Cost.** After a blackout, standbys and watchers are ready up to 12 s later, so a seat that is free then is filled later. If the ledger stays
+down, a standby that has restarted answers no read for 12 s, where it was 5. A small ledger's members write up to twelve times as many
+snapshots, each of a small state.

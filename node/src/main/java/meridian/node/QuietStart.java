@@ -99,7 +99,8 @@ final class QuietStart {
 
     void look(Duration elapsed) {
         boolean hasSeat = hasSeat(self);
-        boolean isCalled = !hasSeat && callers.get().size() > committees.get().getFirst().faults();
+        boolean isCalled =
+                !hasSeat && callers.get().size() > committees.get().getFirst().faults();
         if (isCalled || elapsed.compareTo(length) >= 0) {
             LOG.log(Level.INFO, "the quiet start is over");
             isOver = true;

@@ -95,7 +95,9 @@ class QuietStartTest {
                                 names[i],
                                 i,
                                 "B0" + i,
-                                Ed25519.SCHEME.signer(BankSecrets.newSeed(random)).key()))
+                                Ed25519.SCHEME
+                                        .signer(BankSecrets.newSeed(random))
+                                        .key()))
                         .toList());
     }
 }

@@ -80,7 +80,8 @@ final class SnapshotSchedule {
     long periodNanos(long elapsedNanos, long work, Role role) {
         long unitsNanos = (long) ((double) elapsedNanos * unit(role) * spacing(role) / Math.max(1, work));
         return Math.min(
-                elapsedNanos, Math.max(unitsNanos, Duration.ofMillis(tickMillis(role)).toNanos()));
+                elapsedNanos,
+                Math.max(unitsNanos, Duration.ofMillis(tickMillis(role)).toNanos()));
     }
 
     void taken(long work) {

@@ -24,8 +24,9 @@ class QuietRestartTest {
             cluster.run("start core-1 core-2 standby-1 watcher-1").succeeded();
 
             for (String name : FOLLOWERS) {
-                eventually(name + " has its state", () -> Files.readString(logOf(cluster, name))
-                        .contains("restored the state"));
+                eventually(
+                        name + " has its state",
+                        () -> Files.readString(logOf(cluster, name)).contains("restored the state"));
                 String log = Files.readString(logOf(cluster, name));
                 assertTrue(log.substring(0, log.indexOf("loaded the state")).contains("quiet start is over"), log);
             }

@@ -216,7 +216,8 @@ final class Connection extends ByteToMessageDecoder {
         Directory directory = handshake.endpoint().directory();
         Stream.Remote remote = streams.first().remote();
         return directory.isWatcher(handshake.endpoint().self())
-                || directory.isWatcher(remote == null ? handshake.callee() : remote.hello().sender());
+                || directory.isWatcher(
+                        remote == null ? handshake.callee() : remote.hello().sender());
     }
 
     private void send(ByteBuffer frame) {
