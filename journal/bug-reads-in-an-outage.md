@@ -18,5 +18,16 @@ A node that has been up to date since its start answers any read whose least hei
 **A stale answer.** Such a read also succeeds at a gateway that is cut off with one node, and the TypeScript client stayed there while its spare was well. The answer now has the header `meridian-stale`, and
 our clients then try the other gateway. `gateway.test.ts` and `GatewayCallsTest` show it.
 
-**Left.** A read at a height that has only an early certificate. The states are now there to prove it from, but receipts and balance proofs rest on a COMMIT certificate, in their format and in every verifier.
-It was not attempted. `OwnFloorTest` has a known failure.
+## A height with only an early certificate
+
+**Cause.** Every reply was proved against a COMMIT certificate, which takes a quorum.
+
+**Fix.** For balances. Once its early certificate is a second late, the gateway shows it to the members, who take the block as final. It asks one for the accounts at exactly that height, and checks the paths
+against the certificate that it holds. The file is `meridian-balance/2`, which both verifiers check: enough OUTCOMEs, of the committee in office, below the end of its epoch.
+
+**Test.** `OwnFloorTest`, whose known failure now passes, and the vectors `balance-early*`.
+
+**Cost.** A second form of the balance's file, which older verifiers refuse. It comes only where the answer was 503. `BalanceProof.anchor()` is null for it, and `commit()` serves both.
+
+**Left.** The feed, receipts and the ledger's facts at that height, which are 503 until the quorum is back. A member serves the feed from its block log, which takes only certified blocks. This could be built, and was not attempted.
+A large block may have no root of the accounts, and then no state at that height can be proved, whatever its certificate. For the feed, `OwnFloorTest` has a known failure.

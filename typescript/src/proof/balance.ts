@@ -7,12 +7,17 @@ import { shaped } from "../wire/json.js";
 import { isInRecordTree, type Root, readPath } from "../wire/merkle.js";
 import { Reader } from "../wire/reader.js";
 import { check } from "../wire/unproven.js";
-import { bankNamesSchema, type Certified, certifiedAt, checkClaims, openCertified } from "./file.js";
+import { bankNamesSchema, type Certified, certifiedAt, checkClaims, isEarly, openBalance } from "./file.js";
 
 type Standing = { status: "absent" } | { status: "open" | "frozen" | "closed"; balance: string; held: string };
 
-/** An account after the whole block at `height`. */
-export type Balance = { format: "meridian-balance/1"; account: string; supply: string; day: bigint } & Certified &
+/** An account after the whole block at `height`. Version 2 rests on an early certificate. */
+export type Balance = {
+  format: "meridian-balance/1" | "meridian-balance/2";
+  account: string;
+  supply: string;
+  day: bigint;
+} & Certified &
   Standing;
 
 const ACCOUNTS_PER_LEAF = 16;
@@ -35,12 +40,12 @@ const readAccountProof = (r: Reader) => ({
 });
 
 export function verifyBalance(json: unknown, genesis: Genesis, epochs: Epochs): Balance {
-  const { commit, proof: encoded, claims } = openCertified(json, genesis, epochs);
+  const { commit, proof: encoded, claims } = openBalance(json, genesis, epochs);
   const proof = Reader.whole(encoded, readAccountProof);
   checkState(proof.summary, commit);
   const spelling = new Spelling(genesis, proof.summary.bankNames, shaped(bankNamesSchema, claims.banks));
   const balance: Balance = {
-    format: "meridian-balance/1",
+    format: isEarly(json) ? "meridian-balance/2" : "meridian-balance/1",
     account: spelling.account(proof.account),
     ...provenStanding(proof, spelling),
     supply: spelling.amount(proof.summary.supply),

@@ -32,10 +32,17 @@ export function verifyEarlyCertificate(
   handovers: readonly Buffer[],
   genesis: Genesis,
 ): EarlyCertificate {
-  const [outcome, seals] = Reader.whole(encoded, (r) => [readEarlyOutcome(r), r.list(readSeal)] as const);
-  const { grade, view, commit } = outcome;
-  const committee = new Epochs(genesis, handovers).committeeBeforeEnd(commit);
+  const { grade, view, commit } = checkEarly(encoded, genesis, new Epochs(genesis, handovers));
+  return { grade, epoch: commit.epoch, view, height: commit.height, commit: commit.encoded.toString("hex") };
+}
+
+export const readEarlyCertificate = (r: Reader) => [readEarlyOutcome(r), r.list(readSeal)] as const;
+
+export function checkEarly(encoded: Buffer, genesis: Genesis, epochs: Epochs) {
+  const [outcome, seals] = Reader.whole(encoded, readEarlyCertificate);
+  const { grade, commit } = outcome;
+  const committee = epochs.committeeBeforeEnd(commit);
   const needed = Math.max(quorumOf(committee), grade === "voted" ? committee.members.length - 1 : 0);
   checkSeals(seals, signedBytes("outcome/1", genesis.hash, outcome.encoded), committee, needed);
-  return { grade, epoch: commit.epoch, view, height: commit.height, commit: commit.encoded.toString("hex") };
+  return outcome;
 }

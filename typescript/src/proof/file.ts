@@ -7,6 +7,7 @@ import { hex, hexOf, shaped, unsignedOf } from "../wire/json.js";
 import { isInTree, leaf, readHashes } from "../wire/merkle.js";
 import { Reader } from "../wire/reader.js";
 import { check } from "../wire/unproven.js";
+import { checkEarly, readEarlyCertificate } from "./early.js";
 
 /** The fields that every kind of file has besides its claims. */
 export const fileSchema = z.looseObject({ ledger: hexOf(32), proof: hex, handovers: z.array(hex) });
@@ -20,6 +21,10 @@ const certifiedSchema = fileSchema.extend({
     signatures: z.array(z.strictObject({ seat: unsignedOf(8n).transform(Number), signature: hexOf(64) })),
   }),
 });
+
+const earlySchema = fileSchema.extend({ early_certificate: hex });
+
+export const isEarly = (json: unknown) => "early_certificate" in shaped(z.looseObject({}), json);
 
 export const bankNamesSchema = z.array(z.string()).optional();
 
@@ -47,14 +52,28 @@ export function openCertified(json: unknown, genesis: Genesis, epochs: Epochs) {
   return { commit, proof, claims };
 }
 
+/** The same for a balance proof, which may rest on an early certificate. */
+export function openBalance(json: unknown, genesis: Genesis, epochs: Epochs) {
+  if (!isEarly(json)) return openCertified(json, genesis, epochs);
+  const { ledger, handovers, early_certificate, proof, ...claims } = shaped(earlySchema, json);
+  const { commit } = checkEarly(early_certificate, genesis, epochsOf({ ledger, handovers }, genesis, epochs));
+  return { commit, proof, claims };
+}
+
 /** A restart ends at most two epochs, and stands in for the signatures of either's last height. */
 const ENDS_OF_A_RESTART = 2n;
 
 /** A checked receipt or balance proof, with every handover that a verifier needs who has only the genesis. */
 export function selfContained(json: unknown, epochs: Epochs): object {
-  const { epoch, signatures } = shaped(certifiedSchema, json).certificate;
-  const handovers = epochs.handoversTo(signatures.length === 0 ? epoch + ENDS_OF_A_RESTART : epoch);
+  const handovers = epochs.handoversTo(lastEpochNeeded(json));
   return { ...shaped(z.looseObject({}), json), handovers: handovers.map((handover) => handover.toString("hex")) };
+}
+
+function lastEpochNeeded(json: unknown): bigint {
+  if (isEarly(json))
+    return Reader.whole(shaped(earlySchema, json).early_certificate, readEarlyCertificate)[0].commit.epoch;
+  const { epoch, signatures } = shaped(certifiedSchema, json).certificate;
+  return signatures.length === 0 ? epoch + ENDS_OF_A_RESTART : epoch;
 }
 
 export function isInHistory(leafHash: Buffer, height: bigint, siblings: Buffer[], later: Commit): boolean {

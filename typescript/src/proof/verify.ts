@@ -8,7 +8,13 @@ import { type Misbehaviour, verifyMisbehaviour } from "./misbehaviour.js";
 import { type Receipt, verifyReceipt } from "./receipt.js";
 
 const formatSchema = z.object({
-  format: z.enum(["meridian-receipt/1", "meridian-balance/1", "meridian-misbehaviour/1", "meridian-misbehaviour/2"]),
+  format: z.enum([
+    "meridian-receipt/1",
+    "meridian-balance/1",
+    "meridian-balance/2",
+    "meridian-misbehaviour/1",
+    "meridian-misbehaviour/2",
+  ]),
 });
 
 const epochsSchema = z.strictObject({
@@ -45,6 +51,7 @@ export class Verifier {
       case "meridian-receipt/1":
         return verifyReceipt(json, this.#genesis, this.#epochs);
       case "meridian-balance/1":
+      case "meridian-balance/2":
         return verifyBalance(json, this.#genesis, this.#epochs);
       case "meridian-misbehaviour/1":
       case "meridian-misbehaviour/2":

@@ -1,5 +1,7 @@
 package meridian.client.core;
 
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,24 +20,35 @@ import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
 
 /// Proven balances. Those that are wanted in one turn of the loop share a question, and their paths are checked on
-/// the thread that received them, so a bank's payments hardly notice its reads.
+/// the thread that received them, so a bank's payments hardly notice its reads. One at a height whose COMMIT certificate
+/// is late is also asked of the members, to be proved against the early certificate.
 final class Balances {
     private static final int MAX_OPEN = 65_536;
 
     /// The most accounts that are being asked for at once. The rest wait here, where that costs the nodes nothing.
     private static final int WINDOW = 3072;
 
+    /// A large block may have no root of the accounts, and then one near it serves.
+    private static final int EARLY_HEIGHTS_TRIED = 8;
+
+    private record Asked(List<Want> wants, Question.Balance question, long deadlineNanos) {}
+
     private record Want(
             AccountId account, long minHeight, long deadlineNanos, CompletableFuture<BalanceProof> future) {}
 
     private final Loop loop;
     private final Certificates certificates;
+    private final EarlyCertificates early;
     private final Floor floor;
     private final Queries queries;
     private final ArrayDeque<Want> gathered = new ArrayDeque<>();
+    /// The questions about heights that had no COMMIT certificate.
+    private final List<Asked> ahead = new ArrayList<>();
+
     private int asked;
 
-    Balances(Loop loop, Certificates certificates, Floor floor, Queries queries) {
+    Balances(Loop loop, Certificates certificates, EarlyCertificates early, Floor floor, Queries queries) {
+        this.early = early;
         this.floor = floor;
         this.loop = loop;
         this.certificates = certificates;
@@ -70,7 +83,8 @@ final class Balances {
         drop(_ -> true, cause);
     }
 
-    void expire() {
+    void tick() {
+        ahead.removeIf(this::isDoneOrAskedEarly);
         long now = loop.nanoTime();
         if (!gathered.isEmpty()) drop(want -> want.deadlineNanos - now <= 0, "too many reads were ahead of it");
     }
@@ -104,6 +118,7 @@ final class Balances {
             if (want.deadlineNanos - deadlineNanos < 0) deadlineNanos = want.deadlineNanos;
         }
         var question = new Question.Balance(wants.stream().map(Want::account).toList(), least);
+        if (least > certificates.height()) ahead.add(new Asked(wants, question, deadlineNanos));
         var _ = queries.ask(
                         question,
                         queries.routeFor(least, wants.size()),
@@ -117,11 +132,35 @@ final class Balances {
                 });
     }
 
+    private boolean isDoneOrAskedEarly(Asked open) {
+        if (open.question.minHeight() <= certificates.height() || open.deadlineNanos - loop.nanoTime() <= 0) return true;
+        List<Certificate<Outcome>> late = early.lateFrom(open.question.minHeight());
+        late.stream().limit(EARLY_HEIGHTS_TRIED).forEach(certificate -> askEarly(open, certificate));
+        return !late.isEmpty();
+    }
+
+    private void askEarly(Asked open, Certificate<Outcome> certificate) {
+        Commit commit = certificate.statement().commit();
+        var question = new Question.Balance(open.question.accounts(), commit.height());
+        var _ = queries.ask(new Question.EarlyBalance(question), Nodes.Route.MEMBERS, open.deadlineNanos, (finding, _) -> {
+                    if (!(finding instanceof Finding.EarlyBalance(var proofs)) || !areOf(question, proofs)) return null;
+                    boolean stillHolds = early.lateFrom(commit.height()).contains(certificate);
+                    if (!stillHolds || !proofs.stream().allMatch(proof -> proof.isIn(commit))) return null;
+                    var handovers = certificates.epochs().handoversTo(commit.epoch());
+                    return proofs.stream().map(proof -> new BalanceProof(proof, null, certificate, handovers)).toList();
+                })
+                .thenAccept(proofs -> serve(open.wants, proofs));
+    }
+
+    private static boolean areOf(Question.Balance question, List<AccountProof> proofs) {
+        return proofs.stream().map(AccountProof::account).toList().equals(question.accounts());
+    }
+
     /// The paths have passed [#screen].
     private @Nullable List<BalanceProof> check(Question.Balance question, Finding finding, Anchor anchor) {
         if (!(finding instanceof Finding.Balance(var proofs)) || anchor.commit().height() < question.minHeight())
             return null;
-        if (!proofs.stream().map(AccountProof::account).toList().equals(question.accounts())) return null;
+        if (!areOf(question, proofs)) return null;
         var handovers = certificates.handoversFor(anchor);
         return proofs.stream()
                 .map(proof -> new BalanceProof(proof, anchor, handovers))
@@ -137,7 +176,7 @@ final class Balances {
         long now = loop.nanoTime();
         boolean timedOut = wants.stream().anyMatch(want -> want.deadlineNanos - now <= 0);
         for (Want want : wants) {
-            if (timedOut && want.deadlineNanos - now > 0) gather(want);
+            if (timedOut && want.deadlineNanos - now > 0 && !want.future.isDone()) gather(want);
             else want.future.completeExceptionally(failure);
         }
     }

@@ -89,7 +89,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         guests = new Guests(environment, tenure, fitness, reads);
-        balances = new Balances(loop, certificates, floor, queries);
+        balances = new Balances(loop, certificates, early, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven, early);
         rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
         tenure.writes().callers().firstAnswers().lookWith(this::toldElsewhere);
@@ -383,7 +383,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         reviewWishes();
         early.tick();
         receipts.review();
-        balances.expire();
+        balances.tick();
         floor.tick();
         if (tenure.isLive()) survey.tick();
         tenure.tick();

@@ -28,7 +28,8 @@ public sealed interface Finding extends Writable {
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
             .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)))
             .with(7, ResultAt.class, _ -> new ResultAt())
-            .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)));
+            .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)))
+            .with(9, EarlyBalance.class, in -> new EarlyBalance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)));
 
     record Head(BankProof proof) implements Finding {
         @Override
@@ -39,6 +40,14 @@ public sealed interface Finding extends Writable {
 
     /// In the order of the question.
     record Balance(List<AccountProof> proofs) implements Finding {
+        @Override
+        public void write(Writer out) {
+            out.list(proofs);
+        }
+    }
+
+    /// Likewise, from a state that may have no COMMIT certificate.
+    record EarlyBalance(List<AccountProof> proofs) implements Finding {
         @Override
         public void write(Writer out) {
             out.list(proofs);

@@ -20,7 +20,8 @@ public sealed interface Question extends Writable {
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
             .with(6, Members.class, in -> new Members(in.u64()))
             .with(7, ResultAt.class, in -> new ResultAt(in.u64()))
-            .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()));
+            .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()))
+            .with(9, EarlyBalance.class, in -> new EarlyBalance(Balance.read(in)));
 
     /// The bank's state, its chain head included.
     ///
@@ -47,6 +48,15 @@ public sealed interface Question extends Writable {
         @Override
         public void write(Writer out) {
             out.list(accounts, (each, account) -> each.i64(account.key())).u64(minHeight);
+        }
+    }
+
+    /// The same at exactly the least height, of which the asker holds an early certificate. The reply's anchor is the
+    /// node's newest, and proves nothing of it.
+    record EarlyBalance(Balance balance) implements Question {
+        @Override
+        public void write(Writer out) {
+            balance.write(out);
         }
     }
 

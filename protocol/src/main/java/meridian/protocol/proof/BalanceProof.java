@@ -1,5 +1,10 @@
 package meridian.protocol.proof;
 
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Certificate;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.crypto.SignatureScheme;
@@ -15,10 +20,30 @@ import tools.jackson.databind.node.ObjectNode;
 /// Proves an account's state after one height, or that it did not exist, to anyone who has the genesis. It proves the
 /// supply and the business day at that height too.
 ///
-/// @param handovers those that lead to the committee of the anchor's certificate: from the genesis, unless it was
+/// @param anchor null only if the quorum was lost before that height had a COMMIT certificate
+/// @param early the early certificate that then stands in for it, and otherwise null
+/// @param handovers those that lead to the committee of its certificate: from the genesis, unless it was
 ///     made by [#knowing]
-public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> handovers) {
+public record BalanceProof(AccountProof proof, @Nullable Anchor anchor, @Nullable Certificate<Outcome> early, List<Handover> handovers) {
     public static final String FORMAT = "meridian-balance/1";
+
+    /// Of one that rests on an early certificate.
+    public static final String EARLY_FORMAT = "meridian-balance/2";
+
+    private static final String EARLY = "early_certificate";
+
+    public BalanceProof {
+        MalformedException.require((anchor == null) != (early == null), "a balance rests on one certificate");
+    }
+
+    public BalanceProof(AccountProof proof, Anchor anchor, List<Handover> handovers) {
+        this(proof, anchor, null, handovers);
+    }
+
+    /// The result of the block that it holds at.
+    public Commit commit() {
+        return anchor != null ? anchor.commit() : requireNonNull(early).statement().commit();
+    }
 
     public AccountId account() {
         return proof.account();
@@ -30,12 +55,12 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
     }
 
     public long height() {
-        return anchor.commit().height();
+        return commit().height();
     }
 
     /// The same without the handovers that a [Verifier] in this epoch has checked.
     public BalanceProof knowing(long epoch) {
-        return new BalanceProof(proof, anchor, ProofFile.lacking(handovers, epoch));
+        return new BalanceProof(proof, anchor, early, ProofFile.lacking(handovers, epoch));
     }
 
     /// Checks the signatures and every path.
@@ -47,8 +72,9 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
 
     /// The same, from the handovers that the verifier has checked.
     public void verify(Verifier verifier) {
+        Commit certified = anchor != null ? verifier.certified(anchor, handovers) : verifier.certified(requireNonNull(early), handovers);
         MalformedException.require(
-                proof.isIn(verifier.certified(anchor, handovers)),
+                proof.isIn(certified),
                 "the account's record is not in the certified state");
     }
 
@@ -61,13 +87,15 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
 
     static Verified<BalanceProof> verify(JsonNode json, Verifier verifier) {
         Genesis genesis = verifier.genesis();
-        ProofFile.requireKind(json, FORMAT, genesis);
+        ProofFile.requireKind(json, json.has(EARLY) ? EARLY_FORMAT : FORMAT, genesis);
         var balance = new BalanceProof(
-                ProofFile.decode(json, "proof", AccountProof::read), ProofFile.anchor(json), ProofFile.handovers(json));
+                ProofFile.decode(json, "proof", AccountProof::read), json.has(EARLY) ? null : ProofFile.anchor(json),
+                json.has(EARLY) ? ProofFile.decode(json, EARLY, Certificate::readOutcome) : null, ProofFile.handovers(json));
         balance.verify(verifier);
         Spelling names = ProofFile.claimedNames(json, genesis);
         Claims.requireSame(json, balance.toJson(genesis, names));
-        var whole = new BalanceProof(balance.proof, balance.anchor, verifier.handoversFor(balance.anchor));
+        List<Handover> way = balance.anchor != null ? verifier.handoversFor(balance.anchor) : verifier.epochs().handoversTo(balance.commit().epoch());
+        var whole = new BalanceProof(balance.proof, balance.anchor, balance.early, way);
         return new Verified<>(whole, balance.describe(genesis, balance.spell(Json.object(), genesis, names)));
     }
 
@@ -77,7 +105,7 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
     }
 
     private ObjectNode toJson(Genesis genesis, Spelling known) {
-        ObjectNode json = ProofFile.begin(FORMAT, genesis);
+        ObjectNode json = ProofFile.begin(early == null ? FORMAT : EARLY_FORMAT, genesis);
         Spelling spelling = spell(json, genesis, known);
         json.put("account", spelling.account(account()));
         state().ifPresentOrElse(
@@ -87,7 +115,9 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
                         () -> json.put("status", "absent"));
         json.put("supply", spelling.amount(proof.summary().supply()))
                 .put("day", proof.summary().day());
-        return ProofFile.end(json, proof, anchor, handovers);
+        if (anchor != null) return ProofFile.end(json, proof, anchor, handovers);
+        ProofFile.put(json, proof, commit()).put(EARLY, ProofFile.hex(requireNonNull(early)));
+        return ProofFile.put(json, handovers);
     }
 
     private Spelling spell(ObjectNode json, Genesis genesis, Spelling known) {
@@ -103,6 +133,6 @@ public record BalanceProof(AccountProof proof, Anchor anchor, List<Handover> han
                                 genesis.currency(),
                                 state.held() == 0 ? "" : " (" + spelling.amount(state.held()) + " of it held)"))
                 .orElse("did not exist");
-        return "account " + spelling.account(account()) + " " + fact + " after " + ProofFile.describe(anchor);
+        return "account " + spelling.account(account()) + " " + fact + " after " + (anchor != null ? ProofFile.describe(anchor) : ProofFile.describe(commit(), "an early certificate", commit().epoch()));
     }
 }

@@ -50,11 +50,14 @@ final class ProofFile {
         return new Spelling(names, genesis.decimals());
     }
 
+    static ObjectNode put(ObjectNode json, Writable proof, Commit commit) {
+        return json.put("height", commit.height())
+                .put("time", Instant.ofEpochMilli(commit.timeMillis()).toString())
+                .put("proof", hex(proof));
+    }
+
     static ObjectNode end(ObjectNode json, Writable proof, Anchor anchor, List<Handover> handovers) {
-        Commit commit = anchor.commit();
-        json.put("height", commit.height())
-                .put("time", Instant.ofEpochMilli(commit.timeMillis()).toString());
-        json.put("proof", hex(proof));
+        put(json, proof, anchor.commit());
         if (anchor.earlier() != null) json.put("earlier", hex(anchor.earlier()));
         Certificate<Commit> certificate = anchor.certificate();
         var signatures = json.putObject("certificate")
@@ -112,21 +115,19 @@ final class ProofFile {
     }
 
     static String describe(Anchor anchor) {
-        Commit commit = anchor.commit();
         int signers = anchor.certificate().signatures().size();
-        return "height %d (%s), certified by %s of epoch %d"
-                .formatted(
-                        commit.height(),
-                        Instant.ofEpochMilli(commit.timeMillis()),
-                        signers == 0 ? "the handover at the end" : signers + " members",
-                        anchor.certificate().statement().epoch());
+        return describe(anchor.commit(), signers == 0 ? "the handover at the end" : signers + " members", anchor.certificate().statement().epoch());
+    }
+
+    static String describe(Commit commit, String signers, long epoch) {
+        return "height %d (%s), certified by %s of epoch %d".formatted(commit.height(), Instant.ofEpochMilli(commit.timeMillis()), signers, epoch);
     }
 
     private static <T> T decode(String hex, Function<Reader, T> read) {
         return Reader.decode(Bytes.fromHex(hex, hex.length() / 2).array(), read);
     }
 
-    private static String hex(Writable value) {
+    static String hex(Writable value) {
         return HexFormat.of().formatHex(value.encoded());
     }
 }

@@ -1,5 +1,7 @@
 package meridian.protocol.proof;
 
+import meridian.protocol.vote.Outcome;
+import meridian.protocol.committee.Committee;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
@@ -64,6 +66,22 @@ public final class Verifier {
                 "the certificate's history does not hold height "
                         + anchor.commit().height());
         return anchor.commit();
+    }
+
+    /// The same for an early certificate, which is never of its epoch's last height.
+    Commit certified(Certificate<Outcome> early, List<Handover> handovers) {
+        EpochChain chain = follow(handovers);
+        Commit commit = early.statement().commit();
+        requireReached(chain, commit.epoch());
+        Committee committee = chain.committeeOf(commit.epoch());
+        Handover end = chain.endOf(commit.epoch());
+        require(
+                committee != null
+                        && commit.height() >= committee.firstHeight()
+                        && (end == null || commit.height() < end.last().height())
+                        && early.isValid(chain.domain(), committee),
+                "the early certificate is not of the committee in office at height " + commit.height());
+        return commit;
     }
 
     /// What leads from the genesis to an anchor that has been [#certified].

@@ -1,5 +1,7 @@
 package meridian.replica.follower;
 
+import meridian.protocol.proof.AccountProof;
+import meridian.protocol.operation.AccountId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +113,7 @@ public final class Reads implements Part {
         long least = switch (question) {
             case Question.Head head -> head.wantsNews() ? 0 : head.minHeight();
             case Question.Balance balance -> balance.minHeight();
+            case Question.EarlyBalance _ -> 1;
             case Question.Feed feed -> feed.minHeight();
             case Question.BatchAt at -> at.height();
             case Question.HeaderAt at -> at.height();
@@ -121,29 +124,16 @@ public final class Reads implements Part {
 
     /// Each account's proof is held until its block is certified.
     private static int weightOf(Query query) {
-        return query.question() instanceof Question.Balance balance
-                ? Math.max(1, balance.accounts().size())
-                : 1;
+        Question question = query.question() instanceof Question.EarlyBalance(var balance) ? balance : query.question();
+        return question instanceof Question.Balance balance ? Math.max(1, balance.accounts().size()) : 1;
     }
 
     private void dispatch(Asker asker, Question question) {
         int bank = asker.bank();
         switch (question) {
             case Question.Head head -> read(asker, head.minHeight(), at -> new Finding.Head(at.proveBank(bank)));
-            case Question.Balance(var accounts, long minHeight) -> {
-                if (accounts.stream().anyMatch(account -> account.bank() != bank)) asker.unavailable();
-                else
-                    read(
-                            asker,
-                            accounts.size(),
-                            new ProofRead(
-                                    asker,
-                                    minHeight,
-                                    true,
-                                    at -> new Finding.Balance(accounts.stream()
-                                            .map(at::proveAccount)
-                                            .toList())));
-            }
+            case Question.Balance balance -> read(asker, balance, false, Finding.Balance::new);
+            case Question.EarlyBalance(var balance) -> read(asker, balance, true, Finding.EarlyBalance::new);
             case Question.Members(long minHeight) ->
                 read(
                         asker,
@@ -160,8 +150,15 @@ public final class Reads implements Part {
         }
     }
 
+    private void read(Asker asker, Question.Balance question, boolean isExact, Function<List<AccountProof>, Finding> finding) {
+        List<AccountId> accounts = question.accounts();
+        Function<Ledger, Finding> prove = at -> finding.apply(accounts.stream().map(at::proveAccount).toList());
+        if (accounts.stream().anyMatch(account -> account.bank() != asker.bank())) asker.unavailable();
+        else read(asker, accounts.size(), new ProofRead(asker, question.minHeight(), true, isExact, prove));
+    }
+
     private void read(Asker asker, long minHeight, Function<Ledger, Finding> prove) {
-        read(asker, 1, new ProofRead(asker, minHeight, false, prove));
+        read(asker, 1, new ProofRead(asker, minHeight, false, false, prove));
     }
 
     private void read(Asker asker, long proofs, StateRead read) {
@@ -174,9 +171,11 @@ public final class Reads implements Part {
         private final long minHeight;
         private final Function<Ledger, Finding> prove;
         private final boolean needsBalances;
+        private final boolean isExact;
         private @Nullable Finding finding;
 
-        ProofRead(Asker asker, long minHeight, boolean needsBalances, Function<Ledger, Finding> prove) {
+        ProofRead(Asker asker, long minHeight, boolean needsBalances, boolean isExact, Function<Ledger, Finding> prove) {
+            this.isExact = isExact;
             this.needsBalances = needsBalances;
             this.asker = asker;
             this.minHeight = minHeight;
@@ -191,6 +190,11 @@ public final class Reads implements Part {
         @Override
         public boolean needsBalances() {
             return needsBalances;
+        }
+
+        @Override
+        public boolean isExact() {
+            return isExact;
         }
 
         @Override

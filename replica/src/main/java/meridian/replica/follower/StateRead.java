@@ -12,6 +12,12 @@ interface StateRead {
         return false;
     }
 
+    /// Whether it wants the state of exactly [#minHeight], whose certificate its asker holds. It is then given the
+    /// newest anchor, which may be lower.
+    default boolean isExact() {
+        return false;
+    }
+
     /// Whether there is something to report. A read that says no is taken anyway when its time is up.
     default boolean isWorthTaking(Ledger ledger) {
         return true;

@@ -89,9 +89,11 @@ final class StateReads {
     private boolean tryTake(StateRead read, boolean lastChance) {
         Ledger state = ledger;
         if (state == null) return false;
+        if (read.isExact() && state.height() != read.minHeight())
+            return state.keeps(read.minHeight()) && state.lookBack(read.minHeight(), () -> tryTake(state, read, lastChance));
         long certified = anchor == null ? -1 : anchor.commit().height();
         boolean haveStopped = follower.loop().nanoTime() - awaitedNanos >= STOPPED_NANOS;
-        boolean looksBack = haveStopped && certified >= read.minHeight() && state.keeps(certified);
+        boolean looksBack = haveStopped && !read.isExact() && certified >= read.minHeight() && state.keeps(certified);
         return looksBack
                 ? state.lookBack(certified, () -> tryTake(state, read, lastChance))
                 : tryTake(state, read, lastChance);
@@ -105,7 +107,7 @@ final class StateReads {
         }
         if (!lastChance && !read.isWorthTaking(state)) return false;
         read.take(state);
-        if (anchor != null && anchor.commit().height() == state.height()) read.certified(anchor);
+        if (anchor != null && (read.isExact() || anchor.commit().height() == state.height())) read.certified(anchor);
         else taken.addLast(new Taken(read, state.height(), follower.loop().nanoTime() + CERTIFICATE_WAIT_NANOS));
         return true;
     }

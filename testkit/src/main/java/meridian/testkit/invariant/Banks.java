@@ -137,7 +137,7 @@ public final class Banks {
 
         public void found(AccountId account, Optional<AccountState> state, long height) {
             if (!isPromised(bank)) return;
-            heldAt(height);
+            heldAt(height, checker.early().height());
             Optional<AccountState> truth = checker.chain().accountAt(account, height);
             READS_NEVER_GO_BACK.require(
                     truth.equals(state),

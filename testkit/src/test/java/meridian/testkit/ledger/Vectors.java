@@ -1,5 +1,8 @@
 package meridian.testkit.ledger;
 
+import meridian.protocol.proof.AccountProof;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -66,6 +69,7 @@ final class Vectors {
         vectors.restart();
         vectors.misbehaviour();
         vectors.forgeries();
+        vectors.earlyBalances();
         var all = new TreeMap<>(Map.of("genesis.json", vectors.bench.genesis().toJson()));
         vectors.files.forEach((name, json) -> all.put(name + ".json", Json.toBytes(json)));
         return all;
@@ -107,6 +111,24 @@ final class Vectors {
         keep("balance-frozen", new AccountId(0, 3));
         keep("balance-absent", new AccountId(3, 4242));
         keep("balance-no-bank", new AccountId(7, 1));
+    }
+
+    private void earlyBalances() {
+        var outcome = new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, bench.execute(List.of()).commit());
+        Certificate<Outcome> whole = bench.certify(outcome);
+        AccountProof proof = bench.ledger().proveAccount(BOB);
+        keep("valid/balance-early", proof, whole);
+        keep("invalid/balance-early-by-too-few", proof, new Certificate<>(outcome, whole.signatures().subList(0, 5)));
+
+        Handover end = bench.endEpoch();
+        handovers.add(end);
+        Commit late = outcome.commit();
+        var beyond = new Commit(late.epoch(), end.last().height() + 1, late.timeMillis(), late.block(), late.resultsRoot(), late.stateRoot(), late.historyRoot(), null);
+        keep("invalid/balance-early-beyond-its-epoch", proof, bench.certify(new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, beyond)));
+    }
+
+    private void keep(String path, AccountProof proof, Certificate<Outcome> early) {
+        files.put(path, new BalanceProof(proof, null, early, handovers).toJson(bench.genesis(), bench.ledger().roster()));
     }
 
     private void laterCertificates() {

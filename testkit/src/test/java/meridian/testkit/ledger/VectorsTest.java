@@ -29,10 +29,11 @@ import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
-/// here. Those of the first release never change, and `-Dmeridian.writeVectors` writes those of version 2 again.
+/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those that 3.0.0 adds again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
     private static final Path SECOND_FOLDER = FOLDER.resolve("2");
+    private static final Path THIRD_FOLDER = FOLDER.resolve("3");
     private static final String EARLY = Vectors.EARLY_CERTIFICATES + ".json";
 
     @Test
@@ -40,7 +41,8 @@ class VectorsTest {
         Map<String, byte[]> fresh = Vectors.all();
         if (Boolean.getBoolean("meridian.writeVectors")) {
             for (var vector : fresh.entrySet()) {
-                Path file = SECOND_FOLDER.resolve(vector.getKey());
+                if (!vector.getKey().equals("genesis.json") && !vector.getKey().contains("balance-early")) continue;
+                Path file = THIRD_FOLDER.resolve(vector.getKey());
                 Files.createDirectories(file.getParent());
                 Files.write(file, vector.getValue());
             }
@@ -48,6 +50,7 @@ class VectorsTest {
         assertVerdicts(new TreeMap<>(fresh));
         assertVerdicts(storedIn(FOLDER));
         assertVerdicts(storedIn(SECOND_FOLDER));
+        assertVerdicts(storedIn(THIRD_FOLDER));
     }
 
     private static NavigableMap<String, byte[]> storedIn(Path folder) throws IOException {

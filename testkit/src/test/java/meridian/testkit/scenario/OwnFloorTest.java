@@ -81,9 +81,31 @@ class OwnFloorTest {
     }
 
     @Test
-    @KnownBug("no balance was proven")
     void theCallerOfAnEarlyAnswerCanReadAtItsHeightWithoutAQuorum() {
-        requireProven(writer.balance(alice.id(), answerEarlyAndLoseTheCommits(), true));
+        long height = answerEarlyAndLoseTheCommits();
+        var balance = writer.balance(alice.id(), height, true);
+
+        requireProven(balance);
+        assertEquals(height, balance.join().height());
+        assertEquals(999, balance.join().state().orElseThrow().balance());
+    }
+
+    @Test
+    void membersThatAreFurtherOnProveABalanceAtAnEarlyAnswersHeight() {
+        loseTheCommits();
+        long height = send(writer, transfer()).height();
+        SimBank other = consortium.bank(1);
+        var later = other.gateway().submit(new Operation.Cancel(other.newId()), null, ofSeconds(5));
+        assertTrue(await(later).height() > height);
+        loseTheQuorum();
+
+        assertEquals(height, await(writer.balance(alice.id(), height, true)).height());
+    }
+
+    @Test
+    @KnownBug("nothing was proven")
+    void theCallerOfAnEarlyAnswerCanReadTheFeedAtItsHeightWithoutAQuorum() {
+        requireProven(writer.core().withOwnFloor().feed(1, 0, answerEarlyAndLoseTheCommits(), ofSeconds(5)));
     }
 
     @Test
@@ -100,23 +122,31 @@ class OwnFloorTest {
     }
 
     private long answerEarlyAndLoseTheCommits() {
+        loseTheCommits();
+        Answer early = send(writer, transfer());
+        assertTrue(early.basis().isEarly());
+        loseTheQuorum();
+        return early.height();
+    }
+
+    private void loseTheCommits() {
         consortium.runFor(ofSeconds(1));
         consortium
                 .network()
                 .drop(sent -> !sent.carries(ClientMessage.Reply.class)
                         && sent.message().statements().stream()
                                 .anyMatch(signed -> signed.statement() instanceof Commit));
-        Answer early = send(writer, transfer());
-        assertTrue(early.basis().isEarly());
+    }
+
+    private void loseTheQuorum() {
         consortium.runFor(ofMillis(100));
         consortium.voters().subList(0, 2).forEach(Host::kill);
         consortium.runFor(ofSeconds(1));
-        return early.height();
     }
 
     private void requireProven(CompletableFuture<?> read) {
         consortium.await("the read to end", read::isDone);
-        assertFalse(read.isCompletedExceptionally(), "no balance was proven");
+        assertFalse(read.isCompletedExceptionally(), "nothing was proven");
     }
 
     private Answer send(SimGateway gateway, Operation operation) {
