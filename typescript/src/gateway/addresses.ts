@@ -21,11 +21,15 @@ export class Addresses {
     this.#urls = urls.map((url) => url.replace(/\/$/, ""));
   }
 
-  /** The first value that `serves`, or else the first that `suffices` or the last at all. With none, it throws the last failure. */
+  /**
+   * The first value that `serves`, or else the first that `suffices`, or the last at all. One that `isRejection` comes
+   * after any other, and draws no later call to its gateway. With no value, it throws the last failure.
+   */
   async call<T>(
     attempt: (url: string, unwanted: AbortSignal) => Promise<T>,
     serves: (value: T) => boolean,
     suffices: (value: T) => boolean = () => false,
+    isRejection: (value: T) => boolean = () => false,
   ): Promise<T> {
     const over = new AbortController();
     const underWay = new Map<number, Promise<Ending<T>>>();
@@ -51,14 +55,15 @@ export class Addresses {
           return ending.value;
         }
         if ("failure" in ending) this.#failedAt.set(ending.position, performance.now());
-        if (best && "value" in best && suffices(best.value)) continue;
+        if (best && "value" in best && (suffices(best.value) || ("value" in ending && isRejection(ending.value))))
+          continue;
         if ("value" in ending || best === undefined || "failure" in best) best = ending;
       }
     } finally {
       over.abort();
     }
     if (best === undefined || "failure" in best) throw best?.failure;
-    this.#current = best.position;
+    if (!isRejection(best.value)) this.#current = best.position;
     return best.value;
   }
 

@@ -89,9 +89,15 @@ type Reply = { status: number; text: string; stale: boolean };
 
 const reasonSchema = z.object({ reason: z.string().nullish() });
 
+/** A 4xx that says nothing of the ledger. The gateways may differ in it, as while a token is being replaced. */
+function isRejection({ status, text }: Reply): boolean {
+  return status >= 400 && status < 500 && !/"(status|as_of)"\s*:/.test(text);
+}
+
 /** A gateway that is cut off still answers the ids that it knows. The other one would share only an overload. */
-function serves({ status, text, stale }: Reply): boolean {
-  if (status >= 500 || stale) return false;
+function serves(reply: Reply): boolean {
+  const { status, text, stale } = reply;
+  if (status >= 500 || stale || isRejection(reply)) return false;
   if (status !== 202 && !text.startsWith("[")) return true;
   const outcomes = z.array(reasonSchema).safeParse([parseJson(text)].flat()).data ?? [];
   return !outcomes.some(({ reason }) => UNSERVED.has(reason ?? ""));
@@ -310,6 +316,7 @@ export class Gateway {
       },
       serves,
       ({ status, stale }) => stale && status < 500,
+      isRejection,
     );
     if (reply.status >= 400 && !reply.text.trimStart().startsWith("{"))
       throw new GatewayError(`http_${reply.status}`, "the answer is not a gateway's, and may be a proxy's");

@@ -184,6 +184,28 @@ test("the requests of one call share its timeout", async (t) => {
   assert.deepEqual(allowed, ["5000", "2000"]);
 });
 
+test("the other gateway's 401 neither ends a call that is under way nor draws the next", async (t) => {
+  const gateway = gatewaySaying(t, [], { url: ["http://a.invalid", "http://b.invalid"] });
+  const asked: string[] = [];
+  let hasRejected = () => {};
+  const rejected = new Promise<void>((resolve) => {
+    hasRejected = resolve;
+  });
+  t.mock.method(globalThis, "fetch", async (url: string) => {
+    asked.push(new URL(url).host);
+    if (url.startsWith("http://b")) {
+      setTimeout(hasRejected, 20);
+      return new Response(`{"error": "unauthorized", "message": ""}`, { status: 401 });
+    }
+    await rejected;
+    return new Response(applied(vector("valid/transfer.json")));
+  });
+
+  assert.equal((await gateway.pay([transfer]))[0]?.status, "applied");
+  await gateway.pay([transfer]);
+  assert.deepEqual(asked.slice(0, 3), ["a.invalid", "b.invalid", "a.invalid"]);
+});
+
 test("a stale read is taken only if the other gateway has no better", async (t) => {
   const gateway = gatewaySaying(t, [], { url: ["http://a.invalid", "http://b.invalid"] });
   const asked: string[] = [];

@@ -28,6 +28,7 @@ import meridian.cli.csv.Spellings;
 import meridian.cli.payment.AnswerTable;
 import meridian.cli.payment.AwaitOption;
 import meridian.cli.payment.BankGateway;
+import meridian.cli.payment.Deadline;
 import meridian.cli.payment.OutputFiles;
 import meridian.cli.payment.Series;
 import meridian.client.Answer;
@@ -67,10 +68,14 @@ final class Sending {
     @Nullable
     Path receiptFile;
 
-    @Option(names = "--timeout", paramLabel = "S", description = "Seconds to wait (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--timeout",
+            paramLabel = "S",
+            description = "Seconds to wait without progress (default: ${DEFAULT-VALUE}).")
     int timeoutSeconds = 15;
 
     private @Nullable Spellings spellings;
+    private @Nullable Deadline deadline;
     private @Nullable UUID parsedId;
     private @Nullable AnswerTable out;
     private volatile @Nullable Answer leftOpen;
@@ -113,7 +118,7 @@ final class Sending {
     private <T> T ask(String bank, Question<T> question) throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         try (var http = new ClusterHttp(cluster)) {
-            return question.at(new BankGateway(cluster, http, bank));
+            return question.at(gatewayOf(cluster, http, bank));
         } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
             throw new CommandFailure("pending (" + Causes.describe(e) + "); " + howToGoOn(), e);
         }
@@ -234,7 +239,7 @@ final class Sending {
 
     private Answered exchange(Cluster cluster, ClusterHttp http, Parcel parcel) {
         if (leftOpen != null) return new Answered(parcel.requests, List.of());
-        var gateway = new BankGateway(cluster, http, parcel.requests.getFirst().bank, certificate.await());
+        var gateway = gatewayOf(cluster, http, parcel.requests.getFirst().bank);
         var body = BankGateway.Body.ofOperations(
                 parcel.requests.stream().map(Request::json).toList());
         List<Answer> answers;
@@ -249,9 +254,22 @@ final class Sending {
             answers = answers.stream().map(Answer::besideOpenAttempt).toList();
         Optional<Answer> open =
                 answers.stream().filter(answer -> answer.status().isOpen()).findFirst();
-        if (open.isPresent()) leftOpen = open.get();
-        else parcel.series.settle(parcel.number);
+        if (open.isPresent()) {
+            leftOpen = open.get();
+        } else {
+            parcel.series.settle(parcel.number);
+            deadline().progressed();
+        }
         return new Answered(parcel.requests, answers);
+    }
+
+    private BankGateway gatewayOf(Cluster cluster, ClusterHttp http, String bank) {
+        return new BankGateway(cluster, http, bank, certificate.await(), deadline());
+    }
+
+    private synchronized Deadline deadline() {
+        if (deadline == null) deadline = new Deadline(Duration.ofSeconds(timeoutSeconds));
+        return deadline;
     }
 
     /// A failure here must not read as if nothing had happened.
@@ -259,7 +277,7 @@ final class Sending {
         Request last = tally.lastCertified;
         if (last == null) return;
         try {
-            OutputFiles.write(file, new BankGateway(cluster, http, last.bank).receipt(idOf(last)));
+            OutputFiles.write(file, gatewayOf(cluster, http, last.bank).receipt(idOf(last)));
         } catch (RuntimeException e) {
             String remedy = "; to get it, repeat the command with --id " + id;
             throw new CommandFailure("certified, but without a receipt: " + Causes.describe(e) + remedy, e);

@@ -15,6 +15,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -67,11 +70,19 @@ public final class ClusterHttp implements AutoCloseable {
 
     /// Like [#exchange], with the headers.
     public HttpResponse<byte[]> fetch(Entry target, HttpRequest.Builder request) throws InterruptedException {
+        return fetch(target, request, ChronoUnit.FOREVER.getDuration());
+    }
+
+    /// The same, for a caller that waits no longer than `limit` for all of it.
+    public HttpResponse<byte[]> fetch(Entry target, HttpRequest.Builder request, Duration limit)
+            throws InterruptedException {
         // A request's own timeout ends with the headers, and a host can lose power in the middle of a body.
         HttpRequest built = request.build();
         var coming = client.sendAsync(built, BodyHandlers.ofByteArray());
         try {
-            long patience = built.timeout().orElseThrow().plus(BODY_TIMEOUT).toMillis();
+            long patience = Collections.min(
+                            List.of(limit, built.timeout().orElseThrow().plus(BODY_TIMEOUT)))
+                    .toMillis();
             HttpResponse<byte[]> answer = coming.get(patience, TimeUnit.MILLISECONDS);
             if (answer.statusCode() == 200) return answer;
             throw failure(target, answer.statusCode(), answer.body());

@@ -1,7 +1,12 @@
 package meridian.cli.consortium;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ConfirmedRoster;
 import meridian.protocol.proof.RosterFile;
@@ -16,5 +21,19 @@ public record KnownRoster(Roster roster, boolean isCurrent) {
         Optional<RosterFile> confirmed = ConfirmedRoster.ask(cluster);
         if (confirmed.isPresent()) return new KnownRoster(confirmed.get().roster(), true);
         return new KnownRoster(OwnNodes.bestKnownRoster(cluster), false);
+    }
+
+    /// The same, or that of the genesis once `limit` has passed.
+    public static KnownRoster within(Duration limit, Cluster cluster) throws IOException, InterruptedException {
+        var asking = new FutureTask<>(() -> of(cluster));
+        Thread.startVirtualThread(asking);
+        try {
+            return asking.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+            return new KnownRoster(cluster.genesis().roster(), false);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) throw cause;
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
     }
 }

@@ -4,15 +4,19 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.consortium.OwnPorts;
 import meridian.gateway.GatewaySettings;
+import meridian.gateway.access.Scope;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
@@ -27,6 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// One bank's writer and spares, as a cluster's folder describes them. Settings are edited as JSON, which keeps their
 /// paths relative.
 record BankGateways(Cluster cluster, String bank) {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
     /// The settings that name a file which a spare shares with its writer.
     private static final List<String> SHARED_PATHS = List.of(
             "genesis",
@@ -53,6 +59,20 @@ record BankGateways(Cluster cluster, String bank) {
     Entry requireLocal(Entry gateway) {
         if (isLocal(gateway)) return gateway;
         throw new CommandFailure(gateway + " belongs on " + gateway.host());
+    }
+
+    /// The first gateway on this host that answers, beginning with the writer.
+    Entry runningHere(ClusterHttp http) {
+        List<Entry> local = all().stream().filter(this::isLocal).toList();
+        if (local.size() == 1) return local.getFirst();
+        return local.stream()
+                .filter(gateway -> http.probe(
+                                BankTokens.forScope(cluster, gateway, Scope.OPERATE), "/v1/status", PROBE_TIMEOUT)
+                        .join()
+                        .filter(answer -> answer.statusCode() == 200)
+                        .isPresent())
+                .findFirst()
+                .orElseGet(() -> requireLocal(writer()));
     }
 
     Hash ledger() throws IOException {

@@ -84,9 +84,9 @@ public final class GatewayCommand extends CommandGroup {
             throws IOException, InterruptedException {
         if (Files.exists(folder)) throw new CommandFailure(folder + " exists already");
         BankGateways gateways = target.open();
-        Entry writer = BankTokens.forScope(gateways.cluster(), gateways.requireLocal(gateways.writer()), Scope.OPERATE);
         try (var http = new ClusterHttp(gateways.cluster())) {
-            Path snapshot = Path.of(Json.text(Json.parse(post(http, writer, "/v1/snapshot")), "folder"));
+            Entry running = BankTokens.forScope(gateways.cluster(), gateways.runningHere(http), Scope.OPERATE);
+            Path snapshot = Path.of(Json.text(Json.parse(post(http, running, "/v1/snapshot")), "folder"));
             Terminal.note("Copying and checking");
             report(folder, Backups.export(snapshot, folder, gateways.ledger(), gateways.index()));
         }

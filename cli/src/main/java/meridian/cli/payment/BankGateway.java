@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -38,19 +39,28 @@ public final class BankGateway {
 
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration SLACK = Duration.ofSeconds(10);
+
+    /// Longer than a gateway searches for a hold, so that its own answer comes first.
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(12);
+
+    /// For a command with no `--timeout`, each of whose calls has a limit of its own.
+    private static final Duration NO_DEADLINE = Duration.ofDays(10_000);
+
     private static final int TYPICAL_ORDER_BYTES = 112;
 
     private final Cluster cluster;
     private final ClusterHttp http;
     private final Addresses addresses;
     private final Await await;
+    private final Deadline deadline;
 
     /// Its writes wait for the COMMIT certificate.
     public BankGateway(Cluster cluster, ClusterHttp http, String bank) {
-        this(cluster, http, bank, Await.COMMIT);
+        this(cluster, http, bank, Await.COMMIT, new Deadline(NO_DEADLINE));
     }
 
-    public BankGateway(Cluster cluster, ClusterHttp http, String bank, Await await) {
+    public BankGateway(Cluster cluster, ClusterHttp http, String bank, Await await, Deadline deadline) {
+        this.deadline = deadline;
         this.await = await;
         this.cluster = cluster;
         this.http = http;
@@ -83,7 +93,7 @@ public final class BankGateway {
         return send(Body.ofTransfers(orders.size(), orders::get), null, wait);
     }
 
-    /// Returns an answer for each element, once all are certified or `wait` has passed.
+    /// Returns an answer for each element, once all are certified or `wait` or the deadline has passed.
     ///
     /// @throws ClusterHttp.Unanswered if the gateways are down, in which case the elements may still apply
     /// @throws ClusterHttp.NotNow likewise, if they cannot serve
@@ -94,7 +104,7 @@ public final class BankGateway {
     /// The same, for a caller that needs more of the outcomes' JSON than the answers.
     List<Answer> send(Body body, @Nullable Turn turn, Duration wait, Consumer<byte[]> outcomes)
             throws InterruptedException {
-        String query = "?timeout_ms=" + wait.toMillis() + "&await=" + await.label();
+        String query = "?await=" + await.label();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
         String path = body.path + query;
         Addresses.Result<Outcomes> result =
@@ -107,8 +117,13 @@ public final class BankGateway {
     }
 
     private Outcomes post(Entry gateway, String path, Body body, Duration wait) throws InterruptedException {
-        var request = ClusterHttp.request(BankTokens.forScope(cluster, gateway, body.scope), path, wait.plus(SLACK));
-        byte[] response = http.exchange(gateway, request.POST(BodyPublishers.ofByteArray(body.json)));
+        Duration allowed = Collections.min(List.of(wait, deadline.forGateway()));
+        var request = ClusterHttp.request(
+                BankTokens.forScope(cluster, gateway, body.scope),
+                path + "&timeout_ms=" + allowed.toMillis(),
+                allowed.plus(SLACK));
+        byte[] response = http.fetch(gateway, request.POST(BodyPublishers.ofByteArray(body.json)), deadline.forAnswer())
+                .body();
         var answers = new ArrayList<Answer>(body.count);
         try (JsonParser json = JSON.createParser(response)) {
             OutcomeJson.read(json, answers::add);
@@ -117,6 +132,11 @@ public final class BankGateway {
             throw new CommandFailure("the gateway answered " + answers.size() + " of " + body.count + " transfers");
         }
         return new Outcomes(response, answers);
+    }
+
+    /// Its deadline begins again.
+    void progressed() {
+        deadline.progressed();
     }
 
     /// The file that `verify` checks.
@@ -158,7 +178,7 @@ public final class BankGateway {
     /// That there is no such thing is an answer too, so the other gateway's trouble must not hide it.
     private Found read(Entry gateway, String path) throws InterruptedException {
         try {
-            var answer = http.fetch(gateway, ClusterHttp.request(gateway, path, SLACK));
+            var answer = http.fetch(gateway, ClusterHttp.request(gateway, path, READ_TIMEOUT), deadline.forAnswer());
             return new Found(
                     answer::body, answer.headers().firstValue(Api.STALE_HEADER).isPresent());
         } catch (ClusterHttp.Absent absent) {

@@ -80,7 +80,8 @@ public final class PayCommand implements Subcommand {
                 false);
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         try (var http = new ClusterHttp(cluster)) {
-            var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()), certificate.await());
+            var timeout = new Deadline(Duration.ofSeconds(timeoutSeconds));
+            var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()), certificate.await(), timeout);
             Answer answer = send(gateway, order);
             if (answer.status().isCertified()) Terminal.out().println(describe(order, answer, spellings.currency()));
             if (answer.status().isCertified() && receiptFile != null) saveReceipt(gateway, order, answer, receiptFile);

@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -45,7 +45,7 @@ final class Submission {
     private static final Answer UNANSWERED = Answer.uncertified(Status.PENDING, "gateway_unreachable");
 
     private final Rows transfers;
-    private final Duration patience;
+    private final Deadline patience;
     private final ObjIntConsumer<Answer> finished;
     private final AtomicLong answered = new AtomicLong();
 
@@ -55,9 +55,9 @@ final class Submission {
     private int finishedRows;
     private volatile boolean isStopped;
 
-    /// @param patience a bank's transfers are given up once this has passed without progress
+    /// @param patience a bank's transfers are given up once their own copy of this has passed
     /// @param finished gets every row with its last answer, in the file's order and on the caller's thread
-    Submission(Rows transfers, Duration patience, ObjIntConsumer<Answer> finished) {
+    Submission(Rows transfers, Deadline patience, ObjIntConsumer<Answer> finished) {
         this.transfers = transfers;
         this.patience = patience;
         this.finished = finished;
@@ -71,13 +71,15 @@ final class Submission {
 
     /// Finishes every row, whatever fails along the way, and the early ones while the later ones are being sent.
     /// Only if a row cannot be passed on does it stop sending, and throw.
-    void run(Function<String, BankGateway> gateways) throws InterruptedException {
+    void run(BiFunction<String, Deadline, BankGateway> gateways) throws InterruptedException {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Map<String, IntStream.Builder> byBank = rowsByBank();
             int inFlight = MAX_IN_FLIGHT / Math.max(1, byBank.size());
             byBank.forEach((bank, rows) -> threads.execute(() -> {
                 try {
-                    new OfBank(gateways.apply(bank)).sendAll(rows.build().toArray(), inFlight);
+                    Deadline deadline = patience.copy();
+                    new OfBank(gateways.apply(bank, deadline), deadline)
+                            .sendAll(rows.build().toArray(), inFlight);
                 } catch (RuntimeException e) {
                     Terminal.note(bank + ": " + Causes.describe(e));
                 }
@@ -145,11 +147,12 @@ final class Submission {
     private final class OfBank {
         private final BankGateway gateway;
         private final Series series = new Series();
-        private volatile long progressNanos = System.nanoTime();
+        private final Deadline deadline;
         private volatile @Nullable RuntimeException failure;
         private volatile boolean isGivenUp;
 
-        OfBank(BankGateway gateway) {
+        OfBank(BankGateway gateway, Deadline deadline) {
+            this.deadline = deadline;
             this.gateway = gateway;
         }
 
@@ -178,8 +181,9 @@ final class Submission {
                 for (int failures = 1; !isGivenUp && !isStopped; failures++) {
                     open = attempt(chunk.number, open);
                     if (open.length == 0) break;
-                    if (System.nanoTime() - progressNanos > patience.toNanos()) isGivenUp = true;
-                    else Thread.sleep(pauseAfter(failures, latestAnswer(open[0])));
+                    Duration left = deadline.left();
+                    if (left.isZero()) isGivenUp = true;
+                    else Thread.sleep(Collections.min(List.of(left, pauseAfter(failures, latestAnswer(open[0])))));
                 }
             } catch (InterruptedException e) {
                 isGivenUp = true;
@@ -211,7 +215,7 @@ final class Submission {
                 }
             }
             int[] left = stillOpen.build().toArray();
-            if (left.length < open.length) progressNanos = System.nanoTime();
+            if (left.length < open.length) deadline.progressed();
             return left;
         }
     }

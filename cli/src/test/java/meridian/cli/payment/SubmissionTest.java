@@ -94,8 +94,11 @@ class SubmissionTest {
     @SuppressWarnings("NullAway") // The script needs no gateway.
     private List<Status> run(List<List<Status>> script) throws InterruptedException {
         var shown = new ArrayList<Status>();
-        new Submission(new Scripted(script, attempts), Duration.ofSeconds(2), (answer, _) -> shown.add(answer.status()))
-                .run(_ -> null);
+        new Submission(
+                        new Scripted(script, attempts),
+                        new Deadline(Duration.ofSeconds(2)),
+                        (answer, _) -> shown.add(answer.status()))
+                .run((_, _) -> null);
         return shown;
     }
 }

@@ -1,7 +1,5 @@
 package meridian.client.core;
 
-import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +14,14 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /// Proven balances. Those that are wanted in one turn of the loop share a question, and their paths are checked on
-/// the thread that received them, so a bank's payments hardly notice its reads. One at a height whose COMMIT certificate
+/// the thread that received them, so a bank's payments hardly notice its reads. One at a height whose COMMIT
+/// certificate
 /// is late is also asked of the members, to be proved against the early certificate.
 final class Balances {
     private static final int MAX_OPEN = 65_536;
@@ -133,7 +134,8 @@ final class Balances {
     }
 
     private boolean isDoneOrAskedEarly(Asked open) {
-        if (open.question.minHeight() <= certificates.height() || open.deadlineNanos - loop.nanoTime() <= 0) return true;
+        if (open.question.minHeight() <= certificates.height() || open.deadlineNanos - loop.nanoTime() <= 0)
+            return true;
         List<Certificate<Outcome>> late = early.lateFrom(open.question.minHeight());
         late.stream().limit(EARLY_HEIGHTS_TRIED).forEach(certificate -> askEarly(open, certificate));
         return !late.isEmpty();
@@ -142,13 +144,17 @@ final class Balances {
     private void askEarly(Asked open, Certificate<Outcome> certificate) {
         Commit commit = certificate.statement().commit();
         var question = new Question.Balance(open.question.accounts(), commit.height());
-        var _ = queries.ask(new Question.EarlyBalance(question), Nodes.Route.MEMBERS, open.deadlineNanos, (finding, _) -> {
-                    if (!(finding instanceof Finding.EarlyBalance(var proofs)) || !areOf(question, proofs)) return null;
-                    boolean stillHolds = early.lateFrom(commit.height()).contains(certificate);
-                    if (!stillHolds || !proofs.stream().allMatch(proof -> proof.isIn(commit))) return null;
-                    var handovers = certificates.epochs().handoversTo(commit.epoch());
-                    return proofs.stream().map(proof -> new BalanceProof(proof, null, certificate, handovers)).toList();
-                })
+        var _ = queries.ask(
+                        new Question.EarlyBalance(question), Nodes.Route.MEMBERS, open.deadlineNanos, (finding, _) -> {
+                            if (!(finding instanceof Finding.EarlyBalance(var proofs)) || !areOf(question, proofs))
+                                return null;
+                            boolean stillHolds = early.lateFrom(commit.height()).contains(certificate);
+                            if (!stillHolds || !proofs.stream().allMatch(proof -> proof.isIn(commit))) return null;
+                            var handovers = certificates.epochs().handoversTo(commit.epoch());
+                            return proofs.stream()
+                                    .map(proof -> new BalanceProof(proof, null, certificate, handovers))
+                                    .toList();
+                        })
                 .thenAccept(proofs -> serve(open.wants, proofs));
     }
 

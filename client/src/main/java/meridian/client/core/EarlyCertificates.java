@@ -124,10 +124,13 @@ final class EarlyCertificates {
         return byHeight.size();
     }
 
-    /// Those from this height on whose COMMIT certificates are late, and which nothing contradicts. The highest is first.
+    /// Those from this height on whose COMMIT certificates are late, and which nothing contradicts. The highest is
+    /// first.
     List<Certificate<Outcome>> lateFrom(long height) {
         return byHeight.tailMap(height, true).reversed().values().stream()
-                .filter(held -> held.isLate && !held.isContradicted && held.commit().epoch() == certificates.epochs().epoch())
+                .filter(held -> held.isLate
+                        && !held.isContradicted
+                        && held.commit().epoch() == certificates.epochs().epoch())
                 .map(held -> held.certificate)
                 .toList();
     }

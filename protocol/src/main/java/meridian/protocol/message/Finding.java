@@ -29,7 +29,10 @@ public sealed interface Finding extends Writable {
             .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)))
             .with(7, ResultAt.class, _ -> new ResultAt())
             .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)))
-            .with(9, EarlyBalance.class, in -> new EarlyBalance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)));
+            .with(
+                    9,
+                    EarlyBalance.class,
+                    in -> new EarlyBalance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)));
 
     record Head(BankProof proof) implements Finding {
         @Override

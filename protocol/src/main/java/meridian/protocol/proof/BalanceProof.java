@@ -1,10 +1,7 @@
 package meridian.protocol.proof;
 
-import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Commit;
-import meridian.protocol.vote.Certificate;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.crypto.SignatureScheme;
@@ -13,7 +10,11 @@ import meridian.protocol.json.Claims;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,7 +25,11 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param early the early certificate that then stands in for it, and otherwise null
 /// @param handovers those that lead to the committee of its certificate: from the genesis, unless it was
 ///     made by [#knowing]
-public record BalanceProof(AccountProof proof, @Nullable Anchor anchor, @Nullable Certificate<Outcome> early, List<Handover> handovers) {
+public record BalanceProof(
+        AccountProof proof,
+        @Nullable Anchor anchor,
+        @Nullable Certificate<Outcome> early,
+        List<Handover> handovers) {
     public static final String FORMAT = "meridian-balance/1";
 
     /// Of one that rests on an early certificate.
@@ -42,7 +47,9 @@ public record BalanceProof(AccountProof proof, @Nullable Anchor anchor, @Nullabl
 
     /// The result of the block that it holds at.
     public Commit commit() {
-        return anchor != null ? anchor.commit() : requireNonNull(early).statement().commit();
+        return anchor != null
+                ? anchor.commit()
+                : requireNonNull(early).statement().commit();
     }
 
     public AccountId account() {
@@ -72,10 +79,10 @@ public record BalanceProof(AccountProof proof, @Nullable Anchor anchor, @Nullabl
 
     /// The same, from the handovers that the verifier has checked.
     public void verify(Verifier verifier) {
-        Commit certified = anchor != null ? verifier.certified(anchor, handovers) : verifier.certified(requireNonNull(early), handovers);
-        MalformedException.require(
-                proof.isIn(certified),
-                "the account's record is not in the certified state");
+        Commit certified = anchor != null
+                ? verifier.certified(anchor, handovers)
+                : verifier.certified(requireNonNull(early), handovers);
+        MalformedException.require(proof.isIn(certified), "the account's record is not in the certified state");
     }
 
     /// Checks a file, the fields that are there for people to read included.
@@ -89,12 +96,16 @@ public record BalanceProof(AccountProof proof, @Nullable Anchor anchor, @Nullabl
         Genesis genesis = verifier.genesis();
         ProofFile.requireKind(json, json.has(EARLY) ? EARLY_FORMAT : FORMAT, genesis);
         var balance = new BalanceProof(
-                ProofFile.decode(json, "proof", AccountProof::read), json.has(EARLY) ? null : ProofFile.anchor(json),
-                json.has(EARLY) ? ProofFile.decode(json, EARLY, Certificate::readOutcome) : null, ProofFile.handovers(json));
+                ProofFile.decode(json, "proof", AccountProof::read),
+                json.has(EARLY) ? null : ProofFile.anchor(json),
+                json.has(EARLY) ? ProofFile.decode(json, EARLY, Certificate::readOutcome) : null,
+                ProofFile.handovers(json));
         balance.verify(verifier);
         Spelling names = ProofFile.claimedNames(json, genesis);
         Claims.requireSame(json, balance.toJson(genesis, names));
-        List<Handover> way = balance.anchor != null ? verifier.handoversFor(balance.anchor) : verifier.epochs().handoversTo(balance.commit().epoch());
+        List<Handover> way = balance.anchor != null
+                ? verifier.handoversFor(balance.anchor)
+                : verifier.epochs().handoversTo(balance.commit().epoch());
         var whole = new BalanceProof(balance.proof, balance.anchor, balance.early, way);
         return new Verified<>(whole, balance.describe(genesis, balance.spell(Json.object(), genesis, names)));
     }
@@ -133,6 +144,9 @@ public record BalanceProof(AccountProof proof, @Nullable Anchor anchor, @Nullabl
                                 genesis.currency(),
                                 state.held() == 0 ? "" : " (" + spelling.amount(state.held()) + " of it held)"))
                 .orElse("did not exist");
-        return "account " + spelling.account(account()) + " " + fact + " after " + (anchor != null ? ProofFile.describe(anchor) : ProofFile.describe(commit(), "an early certificate", commit().epoch()));
+        return "account " + spelling.account(account()) + " " + fact + " after "
+                + (anchor != null
+                        ? ProofFile.describe(anchor)
+                        : ProofFile.describe(commit(), "an early certificate", commit().epoch()));
     }
 }

@@ -116,11 +116,15 @@ final class ProofFile {
 
     static String describe(Anchor anchor) {
         int signers = anchor.certificate().signatures().size();
-        return describe(anchor.commit(), signers == 0 ? "the handover at the end" : signers + " members", anchor.certificate().statement().epoch());
+        return describe(
+                anchor.commit(),
+                signers == 0 ? "the handover at the end" : signers + " members",
+                anchor.certificate().statement().epoch());
     }
 
     static String describe(Commit commit, String signers, long epoch) {
-        return "height %d (%s), certified by %s of epoch %d".formatted(commit.height(), Instant.ofEpochMilli(commit.timeMillis()), signers, epoch);
+        return "height %d (%s), certified by %s of epoch %d"
+                .formatted(commit.height(), Instant.ofEpochMilli(commit.timeMillis()), signers, epoch);
     }
 
     private static <T> T decode(String hex, Function<Reader, T> read) {

@@ -1,14 +1,14 @@
 package meridian.protocol.proof;
 
-import meridian.protocol.vote.Outcome;
-import meridian.protocol.committee.Committee;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.wire.MalformedException;
 import tools.jackson.databind.JsonNode;
 

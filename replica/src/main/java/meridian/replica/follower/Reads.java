@@ -1,7 +1,5 @@
 package meridian.replica.follower;
 
-import meridian.protocol.proof.AccountProof;
-import meridian.protocol.operation.AccountId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +15,8 @@ import meridian.protocol.message.ClientMessage.Query;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Question;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.EpochChain;
@@ -125,7 +125,9 @@ public final class Reads implements Part {
     /// Each account's proof is held until its block is certified.
     private static int weightOf(Query query) {
         Question question = query.question() instanceof Question.EarlyBalance(var balance) ? balance : query.question();
-        return question instanceof Question.Balance balance ? Math.max(1, balance.accounts().size()) : 1;
+        return question instanceof Question.Balance balance
+                ? Math.max(1, balance.accounts().size())
+                : 1;
     }
 
     private void dispatch(Asker asker, Question question) {
@@ -150,9 +152,11 @@ public final class Reads implements Part {
         }
     }
 
-    private void read(Asker asker, Question.Balance question, boolean isExact, Function<List<AccountProof>, Finding> finding) {
+    private void read(
+            Asker asker, Question.Balance question, boolean isExact, Function<List<AccountProof>, Finding> finding) {
         List<AccountId> accounts = question.accounts();
-        Function<Ledger, Finding> prove = at -> finding.apply(accounts.stream().map(at::proveAccount).toList());
+        Function<Ledger, Finding> prove =
+                at -> finding.apply(accounts.stream().map(at::proveAccount).toList());
         if (accounts.stream().anyMatch(account -> account.bank() != asker.bank())) asker.unavailable();
         else read(asker, accounts.size(), new ProofRead(asker, question.minHeight(), true, isExact, prove));
     }
@@ -174,7 +178,8 @@ public final class Reads implements Part {
         private final boolean isExact;
         private @Nullable Finding finding;
 
-        ProofRead(Asker asker, long minHeight, boolean needsBalances, boolean isExact, Function<Ledger, Finding> prove) {
+        ProofRead(
+                Asker asker, long minHeight, boolean needsBalances, boolean isExact, Function<Ledger, Finding> prove) {
             this.isExact = isExact;
             this.needsBalances = needsBalances;
             this.asker = asker;

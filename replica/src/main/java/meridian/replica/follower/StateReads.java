@@ -90,7 +90,8 @@ final class StateReads {
         Ledger state = ledger;
         if (state == null) return false;
         if (read.isExact() && state.height() != read.minHeight())
-            return state.keeps(read.minHeight()) && state.lookBack(read.minHeight(), () -> tryTake(state, read, lastChance));
+            return state.keeps(read.minHeight())
+                    && state.lookBack(read.minHeight(), () -> tryTake(state, read, lastChance));
         long certified = anchor == null ? -1 : anchor.commit().height();
         boolean haveStopped = follower.loop().nanoTime() - awaitedNanos >= STOPPED_NANOS;
         boolean looksBack = haveStopped && !read.isExact() && certified >= read.minHeight() && state.keeps(certified);

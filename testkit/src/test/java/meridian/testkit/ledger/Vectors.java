@@ -1,8 +1,5 @@
 package meridian.testkit.ledger;
 
-import meridian.protocol.proof.AccountProof;
-import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -28,6 +25,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.EpochChain;
@@ -38,7 +36,9 @@ import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Parameters;
+import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import meridian.replica.ledger.ExecutedBlock;
@@ -114,21 +114,39 @@ final class Vectors {
     }
 
     private void earlyBalances() {
-        var outcome = new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, bench.execute(List.of()).commit());
+        var outcome = new Outcome(
+                Outcome.Grade.VOTED, 1, Hash.ZERO, bench.execute(List.of()).commit());
         Certificate<Outcome> whole = bench.certify(outcome);
         AccountProof proof = bench.ledger().proveAccount(BOB);
         keep("valid/balance-early", proof, whole);
-        keep("invalid/balance-early-by-too-few", proof, new Certificate<>(outcome, whole.signatures().subList(0, 5)));
+        keep(
+                "invalid/balance-early-by-too-few",
+                proof,
+                new Certificate<>(outcome, whole.signatures().subList(0, 5)));
 
         Handover end = bench.endEpoch();
         handovers.add(end);
         Commit late = outcome.commit();
-        var beyond = new Commit(late.epoch(), end.last().height() + 1, late.timeMillis(), late.block(), late.resultsRoot(), late.stateRoot(), late.historyRoot(), null);
-        keep("invalid/balance-early-beyond-its-epoch", proof, bench.certify(new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, beyond)));
+        var beyond = new Commit(
+                late.epoch(),
+                end.last().height() + 1,
+                late.timeMillis(),
+                late.block(),
+                late.resultsRoot(),
+                late.stateRoot(),
+                late.historyRoot(),
+                null);
+        keep(
+                "invalid/balance-early-beyond-its-epoch",
+                proof,
+                bench.certify(new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, beyond)));
     }
 
     private void keep(String path, AccountProof proof, Certificate<Outcome> early) {
-        files.put(path, new BalanceProof(proof, null, early, handovers).toJson(bench.genesis(), bench.ledger().roster()));
+        files.put(
+                path,
+                new BalanceProof(proof, null, early, handovers)
+                        .toJson(bench.genesis(), bench.ledger().roster()));
     }
 
     private void laterCertificates() {

@@ -1,0 +1,72 @@
+package meridian.testkit.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static meridian.testkit.live.LiveCluster.eventually;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// What the commands do while a bank's listed writer is frozen or down.
+class FailedGatewayTest {
+    @Test
+    void noCommandWaitsForAnAnswerThatComesLongAfterItsTimeout(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
+            cluster.kill("gateway-1");
+            var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), portOfWriter(cluster));
+            HttpServer frozen = HttpServer.create(address, 0);
+            frozen.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+            frozen.createContext("/", FailedGatewayTest::answerLate);
+            frozen.start();
+            try {
+                Path file = Files.writeString(
+                        dir.resolve("file.csv"), "id,from,to,amount\n" + UUID.randomUUID() + ",B01-1,B02-1,1.00\n");
+                cluster.run("pay B01-1 B02-1 1.00 --timeout 1").failedWith("pending");
+                cluster.run("submit --timeout 1", file).failedWith("pending");
+                cluster.run("account freeze B01-1 --timeout 1").failedWith("pending");
+            } finally {
+                frozen.stop(0);
+            }
+        }
+    }
+
+    @Test
+    void aBackupComesFromTheSpareWhileTheWriterIsDown(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
+            cluster.run("gateway add-spare B01 --port", portOfWriter(cluster) + 2)
+                    .succeeded();
+            cluster.kill("gateway-1");
+            String pay = "pay B01-1 B02-1 1.00 --id " + UUID.randomUUID();
+            eventually("the spare pays", () -> cluster.run(pay).exitCode() == 0);
+
+            assertTrue(cluster.run("gateway backup B01", dir.resolve("copy"))
+                    .succeeded()
+                    .contains(" ids, through"));
+        }
+    }
+
+    private static int portOfWriter(LiveCluster cluster) {
+        return URI.create(cluster.files().process("gateway-1").url()).getPort();
+    }
+
+    private static void answerLate(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Thread.sleep(Duration.ofSeconds(9));
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("[{\"status\": \"applied\", \"height\": 1}]".getBytes(UTF_8));
+        } catch (InterruptedException e) {
+            throw new IOException(e);
+        }
+    }
+}
