@@ -45,6 +45,7 @@ record FormerBanks(Map<Integer, BankGateway> gateways) {
             } catch (ClusterHttp.Unanswered | CommandFailure _) {
                 continue;
             }
+            bank.getValue().progressed();
             for (int i = 0; i < all.size(); i++) {
                 Answer answer = all.get(i).answer;
                 if (answer.status().isOpen() || answer.reason().equals(Obstacle.FOREIGN_ACCOUNT.label())) continue;

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
@@ -80,7 +80,10 @@ public final class SubmitCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        KnownRoster known = KnownRoster.of(cluster);
+        var deadline = new Deadline(Duration.ofSeconds(timeoutSeconds));
+        KnownRoster known = KnownRoster.within(deadline.forAnswer(), cluster);
+        if (known.isCurrent()) deadline.progressed();
+        Deadline patience = deadline.rest();
         Roster roster = known.roster();
         Spellings spellings = Spellings.of(cluster.genesis(), roster);
         PaymentFile transfers = read(cluster, roster, spellings);
@@ -94,14 +97,14 @@ public final class SubmitCommand implements Subcommand {
         }
         var table = new TransferTable(transfers, dryRun, certificate);
         var reported = new ArrayList<Answer>();
-        var submission = new Submission(transfers, Duration.ofSeconds(timeoutSeconds), (answer, row) -> {
+        var submission = new Submission(transfers, patience, (answer, row) -> {
             table.print(answer, row);
             if (xml != null) xml.noteMovedDebtor(answer, row);
             if (reportFile != null) reported.add(answer);
         });
         try {
             if (dryRun) submission.rehearse();
-            else send(submission, xml, cluster, roster);
+            else send(submission, xml, cluster, roster, patience);
             Terminal.out().flush();
         } catch (OutputFailure e) {
             throw dryRun ? e : e.advising("rows may have been paid, so submit the file again for their outcomes");
@@ -159,15 +162,17 @@ public final class SubmitCommand implements Subcommand {
                 + messages.getFirst().id() + others;
     }
 
-    private void send(Submission submission, @Nullable TransferXml xml, Cluster cluster, Roster roster)
+    private void send(
+            Submission submission, @Nullable TransferXml xml, Cluster cluster, Roster roster, Deadline patience)
             throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            Function<String, BankGateway> gateways = bank -> new BankGateway(cluster, http, bank, certificate.await());
+            BiFunction<String, Deadline, BankGateway> gateways =
+                    (bank, deadline) -> new BankGateway(cluster, http, bank, certificate.await(), deadline);
             if (xml != null) {
                 var inFolder = new TreeMap<Integer, BankGateway>();
                 for (Bank bank : roster.banks()) {
                     if (!cluster.gatewaysOf(bank.name()).isEmpty())
-                        inFolder.put(bank.index(), gateways.apply(bank.name()));
+                        inFolder.put(bank.index(), gateways.apply(bank.name(), patience.copy()));
                 }
                 xml.consult(new FormerBanks(inFolder));
             }
