@@ -66,7 +66,8 @@ record Backup(
         FolderLock.requireWhole(data);
         var copy = new FolderCopy(data, folder, earlier == null ? null : earlier.folder);
         for (String part : FOLDERS) {
-            copy.update(part, worthCopying(data, part));
+            if (part.equals("blocks")) copy.updateLog(part, () -> worthCopying(data, part));
+            else copy.update(part, worthCopying(data, part));
             if (part.equals(SEALED_INDEX)) catchUpWithSealing(data, copy);
         }
         return new Backup(folder, copy.files(), null, null);

@@ -52,6 +52,21 @@ final class FolderCopy {
         return !copied.isEmpty();
     }
 
+    interface Listing {
+        List<String> names() throws IOException;
+    }
+
+    /// A log's file names its successor, so a file that was begun during the copy belongs in it.
+    void updateLog(String part, Listing listing) throws IOException {
+        List<String> copied;
+        List<String> now = listing.names();
+        do {
+            copied = now;
+            update(part, copied);
+            now = listing.names();
+        } while (!copied.containsAll(now));
+    }
+
     private boolean copy(String file) throws IOException {
         Path source = data.resolve(file);
         Path copy = target.resolve(file);

@@ -99,15 +99,18 @@ public final class FundingCommand extends CommandGroup {
         for (String bank : approvers.banks) {
             OwnBank own = OwnBank.of(sending.dir.open(), bank);
             ObjectNode json = operation(kind, sending, terms);
-            if (own.hasTreasuryKey() || own.cluster().genesis().rulesVersion() > 1 || approvers.until != null) {
-                long expiresMs =
-                        approvers.onlyPrints ? approvers.expiresMs(sending) : expiryOfRepeat(sending, bank, approvers);
+            Optional<JsonNode> earlier = approvers.onlyPrints ? Optional.empty() : sending.earlierReceipt(bank);
+            boolean mayBeUnsigned = own.cluster().genesis().rulesVersion() == 1 && approvers.until == null;
+            boolean wasUnsigned = earlier.filter(receipt -> receipt.findValue("expires_ms") == null)
+                    .isPresent();
+            if (!mayBeUnsigned || (own.hasTreasuryKey() && !wasUnsigned)) {
+                long expiresMs = expiryOfRepeat(sending, earlier, approvers);
                 Consent consent = new Consent.Terms(
                                 kind, sending.account(terms.account), amount, new Reference(terms.reference), expiresMs)
                         .signedBy(own.treasuryKey(), own.domain());
                 json.put("expires_ms", consent.expiresMs())
                         .put("signature", consent.signature().toString());
-            } else {
+            } else if (!wasUnsigned) {
                 Terminal.note(bank + " has no treasury key, so its approval counts only under version 1 of the rules;"
                         + " see 'meridian bank rotate-key treasury'");
             }
@@ -118,11 +121,10 @@ public final class FundingCommand extends CommandGroup {
     }
 
     /// A repeat on a later day must send what the first run did, or it would be a conflict.
-    private static long expiryOfRepeat(Sending sending, String bank, Approvers approvers)
+    private static long expiryOfRepeat(Sending sending, Optional<JsonNode> earlier, Approvers approvers)
             throws IOException, InterruptedException {
         long asked = approvers.until == null ? Long.MAX_VALUE : approvers.until.toEpochMilli();
-        return sending.earlierReceipt(bank)
-                .flatMap(receipt -> Optional.ofNullable(receipt.findValue("expires_ms")))
+        return earlier.flatMap(receipt -> Optional.ofNullable(receipt.findValue("expires_ms")))
                 .map(JsonNode::asLong)
                 .filter(stored -> stored <= asked)
                 .orElse(approvers.expiresMs(sending));

@@ -103,10 +103,9 @@ public final class Upkeep {
                 heights -> heights.last() <= now.prunedHeight
                         || (isChecked && heights.last() <= now.snapshotHeight && sealed.covers(heights)),
                 settings.tailBytes());
-        if (now.seals) {
-            sealing.wake();
-            if (segments.store() != null || sealed.recordBytes() > 0) keeping.wake();
-        }
+        // A watcher has sealed segments only from another node's backup, and drops them.
+        if (now.seals || sealed.recordBytes() > 0) sealing.wake();
+        if (now.seals && (segments.store() != null || sealed.recordBytes() > 0)) keeping.wake();
         status = statusOf(sealed);
         boolean hadAsked = hasAskedTheStore;
         long seenBefore = inventory.seenHeight();
@@ -143,6 +142,7 @@ public final class Upkeep {
     private boolean seal() {
         Terms now = terms;
         if (now.prunedHeight > 0) segments.prune(now.prunedHeight);
+        if (!now.seals) return false;
         boolean waits = now.isMember && now.isAtPeak && hasRoomToWait();
         boolean worked = !waits && sealer.step(now.snapshotHeight);
         hasBacklog = (waits || worked) && sealer.hasBacklog(now.snapshotHeight);

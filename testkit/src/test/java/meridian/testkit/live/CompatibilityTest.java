@@ -86,8 +86,12 @@ class CompatibilityTest {
             assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
             assertEquals("97500.00", live.balance("B01-1"));
             // It is still on version 1 of the rules, and its banks have yet to make their treasury keys.
+            String unsigned =
+                    "funding approve-issue B01-1 1.00 --reference 03 --bank B02 --timeout 60 --id " + UUID.randomUUID();
+            String answer = live.run(unsigned).out();
             for (String bank : List.of("B02", "B03", "B05"))
                 live.run("bank rotate-key treasury --bank " + bank).succeeded();
+            assertEquals(answer, live.run(unsigned).out(), "a repeat must send what the first run did");
             live.run("funding approve-issue B01-1 5.00 --reference 02 --bank B02,B03,B05 --timeout 60")
                     .succeeded();
             live.run("funding issue B01-1 5.00 --reference 02 --timeout 60").succeeded();

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import meridian.protocol.port.ObjectStore;
 import meridian.replica.archive.Archive;
+import meridian.replica.archive.Upkeep;
 import meridian.replica.port.Disk;
 import meridian.testkit.simulation.disk.SimBucket;
 import meridian.testkit.simulation.disk.SimBucket.Fault;
@@ -124,6 +125,14 @@ class PledgedBlocksTest {
 
         open(restored, store).run(4).assertHolds(node.records());
         assertTrue(takenBackAfterAWipe() >= own);
+    }
+
+    @Test
+    void aWatcherDropsTheSegmentsThatAnArchivesBackupGaveIt() {
+        assertTrue(node.open(null).run(4).upkeep.status().sealedBytes() > 0);
+        long last = node.records().size();
+        ArchiveRig watcher = node.open(null).run(4, new Upkeep.Terms(last, last, false, false, false));
+        assertEquals(0, watcher.upkeep.status().sealedBytes());
     }
 
     /// The same blocks, cut into other segments that lie in another store.
