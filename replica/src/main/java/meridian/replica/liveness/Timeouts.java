@@ -32,15 +32,19 @@ public final class Timeouts {
         changesNanos.removeIf(changed -> nowNanos - changed > timing.nanos(Span.MEMORY));
     }
 
-    /// A member may claim quick syncs and not vote. So once more views have failed than liars could explain, the
-    /// slowest counts for a while.
+    /// The slowest counts while this node [#isWary].
     ///
     /// @param quorumNanos what the others of the quickest quorum need for a sync
     /// @param slowestNanos the same for all the others
     public void othersSync(long quorumNanos, long slowestNanos, long nowNanos) {
         if (recentChanges() > faults + 1) stormNanos = nowNanos;
-        boolean isWary = stormNanos != null && nowNanos - stormNanos < timing.nanos(Span.DEMOTION);
-        othersSyncNanos = isWary ? slowestNanos : quorumNanos;
+        othersSyncNanos = isWary(nowNanos) ? slowestNanos : quorumNanos;
+    }
+
+    /// Whether more views have lately failed than liars could explain. A member of the quickest quorum may then be
+    /// one that is heard and does not vote.
+    public boolean isWary(long nowNanos) {
+        return stormNanos != null && nowNanos - stormNanos < timing.nanos(Span.DEMOTION);
     }
 
     public void viewChanged(long nowNanos) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.function.Consumer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
@@ -61,22 +62,29 @@ class SlowDisksTest {
 
     @Test
     void aMemberThatIsHeardAndSendsNoHeartbeatDoesNotPassForAQuickVoter() {
-        Consortium consortium = besideASlowDisk(false);
+        Consortium consortium = withAMuteMember(false, member -> member.disk().slowSyncs(ofSeconds(1)));
         consortium.runFor(ofSeconds(10));
         assertCalmFor20Seconds(consortium);
     }
 
     @Test
     void norForLongDoesOneThatClaimsQuickSyncs() {
-        Consortium consortium = besideASlowDisk(true);
+        Consortium consortium = withAMuteMember(true, member -> member.disk().slowSyncs(ofSeconds(1)));
+        consortium.runFor(ofSeconds(20));
+        assertCalmFor20Seconds(consortium);
+    }
+
+    @Test
+    void norDoesItsClockPassForAVotersBesideOneThatIsSlow() {
+        Consortium consortium = withAMuteMember(true, member -> member.setClockError(ofSeconds(-5)));
         consortium.runFor(ofSeconds(20));
         assertCalmFor20Seconds(consortium);
     }
 
     /// The last member is heard as often as ever, and sends no votes.
-    private static Consortium besideASlowDisk(boolean sendsHeartbeats) {
+    private static Consortium withAMuteMember(boolean sendsHeartbeats, Consumer<SimNode> faultOfAnother) {
         Consortium consortium = busyWith(0);
-        consortium.members().get(1).disk().slowSyncs(ofSeconds(1));
+        faultOfAnother.accept(consortium.members().get(1));
         consortium.runFor(ofSeconds(2));
         SimNode mute = consortium.members().get(3);
         consortium.network().alter(sent -> {
