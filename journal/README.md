@@ -96,17 +96,22 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
+- [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
 - [abandoned-segments](bug-abandoned-segments.md): An emptied node took an abandoned branch back from its store.
 - [absent-node-above-restart](bug-absent-node-above-restart.md): An absent node with voided blocks never followed a restart, and accused the new members.
 - [accents](bug-accents.md): One bank's accents held up a gateway's other banks.
 - [accept-not-repeatable](bug-accept-not-repeatable.md): An interrupted `genesis accept` could not be run again.
 - [add-node-old-key](bug-add-node-old-key.md): `propose add-node` put a key that was rotated away back in force.
+- [add-node-step-fails](bug-add-node-step-fails.md): The upgrade's step to propose an `add-node` again failed.
+- [alarm-lost-at-a-kill](bug-alarm-lost-at-a-kill.md): A kill could lose a watcher's alarm about a false signature.
 - [another-banks-cancel](bug-another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
 - [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
 - [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive struck its own segment from its list.
+- [audit-calls-restore-damaged](bug-audit-calls-restore-damaged.md): `audit` called a freshly restored folder damaged.
 - [audit-changes-backup](bug-audit-changes-backup.md): `audit` wrote to the backup that it read.
 - [audit-checkpoint](bug-audit-checkpoint.md): `audit --resume` saved a state that it could not load, and called uncertified heights sound.
 - [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` called a log sound whose newest file was damaged.
+- [backup-asks-only-the-writer](bug-backup-asks-only-the-writer.md): `gateway backup` failed while the listed writer was down.
 - [bad-sector-in-index](bug-bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
 - [bank-that-joins-pays-again](bug-bank-that-joins-pays-again.md): A pacs.008 is paid again when its debtor's agent moves to a bank that joined later.
 - [banks-share-a-thread](bug-banks-share-a-thread.md): One bank's hung thread held up the other banks of its process.
@@ -116,25 +121,32 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
+- [client-sticks-to-a-401](bug-client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
 - [clients-and-two-gateways](bug-clients-and-two-gateways.md): Clients stayed with a gateway that could not serve them.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
+- [commands-outlast-timeout](bug-commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
 - [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
 - [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
 - [deaf-member](bug-deaf-member.md): A member that heard nothing kept getting turns.
-- [decimal-comma-as-reference](bug-decimal-comma-as-reference.md): An unquoted `1,25` in every row is read as 1.00 with the reference 25.
+- [decimal-comma-as-reference](bug-decimal-comma-as-reference.md): An unquoted `1,25` in every row was read as 1.00 with the reference 25.
 - [deleted-history-row-comes-back](bug-deleted-history-row-comes-back.md): A row that was deleted from the agents' history comes back.
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
 - [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
+- [eased-fault-tests](bug-eased-fault-tests.md): Fault tests that had been eased.
 - [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
 - [epochs-strand-a-member](bug-epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
 - [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
 - [failed-spare-stays](bug-failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
+- [feed-skips-after-restart](bug-feed-skips-after-restart.md): A reader of the feed skipped credits after a restart ceremony.
+- [fenced-member-starts-view-storm](bug-fenced-member-starts-view-storm.md): A fenced member beside a slow disk started a storm of view changes.
 - [fifth-gateway-fights](bug-fifth-gateway-fights.md): A bank's fifth gateway began an endless fight over the writer.
+- [final-answers-for-bad-requests](bug-final-answers-for-bad-requests.md): Two requests that could never succeed got the wrong answer.
+- [flood-drives-out-a-newcomer](bug-flood-drives-out-a-newcomer.md): A flood without a token can delay or drive out a new connection that has one.
 - [flood-hides-a-pair](bug-flood-hides-a-pair.md): A member's flood pushed its own conflicting vote out of every witness.
 - [fork-spoils-logs](bug-fork-spoils-logs.md): A node stored the blocks and handovers of a rival branch.
 - [founders-gone](bug-founders-gone.md): Once the founding nodes were gone, no empty disk could catch up.
@@ -170,8 +182,11 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [move-own-interface](bug-move-own-interface.md): `bank move` left a node on its old port.
 - [moved-debtor](bug-moved-debtor.md): After a change of the directory a pacs.008 was paid again, or shown with the wrong payee.
 - [names-stall-banks](bug-names-stall-banks.md): One bank's small requests held up the other banks.
+- [new-act-in-an-old-block](bug-new-act-in-an-old-block.md): A liar's act in an old block replayed to another result.
+- [new-after-a-lookup](bug-new-after-a-lookup.md): `replayed: false` came after a lookup had given the outcome.
 - [new-plan-is-the-refused-one](bug-new-plan-is-the-refused-one.md): After a call-off, the next plan counts as the refused one.
 - [node-key-missing](bug-node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
+- [old-committee-returns](bug-old-committee-returns.md): With `--void-lost-blocks`, what the old committee certifies when it returns is void.
 - [old-disk-after-outage](bug-old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
 - [old-finalize-denied](bug-old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
 - [old-roster-pays-again](bug-old-roster-pays-again.md): `submit` paid a pacs.008 again if it started while its bank's host restarted.
@@ -179,6 +194,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
 - [pending-message-after-move](bug-pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
 - [pledge-of-unseen-blocks](bug-pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
+- [port-of-a-stopped-node](bug-port-of-a-stopped-node.md): `bank move` and `add-spare` gave away the port of a stopped node.
 - [preloaded-provider](bug-preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
 - [proposal-hid-keys](bug-proposal-hid-keys.md): A proposal could hide another bank's payment key.
 - [pruner-never-refills](bug-pruner-never-refills.md): A node set to `prune` never fetched blocks that no archive had signed for.
@@ -186,8 +202,10 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [refusals-and-signatures-deadlock](bug-refusals-and-signatures-deadlock.md): Honest signatures and refusals of one plan stop the ledger for good.
 - [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.
 - [rejection-reason](bug-rejection-reason.md): A resend of a rejected pacs.008 lost its reason, and a new gateway its salt.
+- [remove-node-on-a-stale-word](bug-remove-node-on-a-stale-word.md): `bank remove-node` believed a node that was behind, and failed on a folder's only node.
 - [removed-node-in-layout](bug-removed-node-in-layout.md): A removed node broke `up` and the restart ceremony.
 - [reordered-twins-after-move](bug-reordered-twins-after-move.md): After a debtor moves, `submit` pays what the old bank calls a duplicate.
+- [repeated-approval-conflicts](bug-repeated-approval-conflicts.md): Repeating an unsigned approval was a `conflict` once the bank had a treasury key.
 - [repeated-batches](bug-repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
 - [replaced-key-signs-restart](bug-replaced-key-signs-restart.md): A replaced governance key still reported and signed in a restart.
 - [replayed-came-late](bug-replayed-came-late.md): `replayed: false` came after the caller had the outcome.
@@ -207,26 +225,31 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [rotation-trusts-settings](bug-rotation-trusts-settings.md): `bank rotate-key` revokes the key that a running gateway uses.
 - [schema-versions](bug-schema-versions.md): A paid pacs.008 was rejected in another version of the schema.
 - [second-report-ignores-gateway](bug-second-report-ignores-gateway.md): A second `restart report` ignored `--gateway-data`.
-- [seeds-miss-the-second-certificate](bug-seeds-miss-the-second-certificate.md): Some seeds of `forks` never reach their second certificate.
-- [seeds-refuse-what-is-placed](bug-seeds-refuse-what-is-placed.md): A simulated gateway refuses a transfer that is already on the ledger.
+- [seeds-miss-the-second-certificate](bug-seeds-miss-the-second-certificate.md): Some seeds of `forks` never reached their second certificate.
+- [seeds-refuse-what-is-placed](bug-seeds-refuse-what-is-placed.md): A gateway refused a transfer that was already on the ledger.
+- [set-ups-left-to-chance](bug-set-ups-left-to-chance.md): Two tests left their set-ups to chance.
 - [settled-message-rejected-after-upgrade](bug-settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
 - [share-in-standstill](bug-share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
 - [share-of-a-starved-thread](bug-share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
 - [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
 - [simulated-start](bug-simulated-start.md): A simulated node heard messages before its start had returned.
 - [skipped-blocks-unaudited](bug-skipped-blocks-unaudited.md): A watcher never checked the blocks that it skipped.
-- [slow-after-blackout](bug-slow-after-blackout.md): Service does not resume within 10 s of a blackout on shared machines.
+- [slow-after-blackout](bug-slow-after-blackout.md): Service did not resume within 10 s of a blackout on shared machines.
+- [slow-disk-keeps-seat-unfilled](bug-slow-disk-keeps-seat-unfilled.md): While the quorum needed a slow disk, no seat was refilled.
 - [slow-disks](bug-slow-disks.md): Two slow disks started a storm of view changes.
 - [spare-marks-mount](bug-spare-marks-mount.md): A bare mount point still becomes a `folder` store.
+- [spare-misses-open-ids](bug-spare-misses-open-ids.md): A spare called an id unused that its writer was paying.
 - [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
 - [split-amounts](bug-split-amounts.md): An unquoted `1,250.00` was paid as 1.00, and other misread rows.
 - [stale-block-index](bug-stale-block-index.md): A node served the blocks of other heights.
 - [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
 - [standby-reaches-few](bug-standby-reaches-few.md): A standby that reached too few members took a seat that worked.
+- [starved-watchers-redial](bug-starved-watchers-redial.md): Starved watchers lost their links again and again.
 - [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
 - [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
 - [tax-year-rejected-in-another-version](bug-tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
-- [three-keys-create-money](bug-three-keys-create-money.md): Three payment keys could create money on a ledger of release 1.0.0.
+- [three-keys-create-money](bug-three-keys-create-money.md): Payment keys could create money on a ledger of release 1.0.0.
+- [time-ahead-drops-roster-file](bug-time-ahead-drops-roster-file.md): A returning node threw its `roster.json` away while ledger time was ahead.
 - [time-ahead](bug-time-ahead.md): Ledger time that was ahead locked out acts, swaps and the ceremony.
 - [tls-half-close](bug-tls-half-close.md): A TLS caller that closed its side lost its answers.
 - [transfer-across-a-fork](bug-transfer-across-a-fork.md): A state transfer carried a node across a fork.
@@ -240,10 +263,13 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [unmounted-store](bug-unmounted-store.md): A `folder` store that was not mounted passed for an empty one.
 - [unproven-roster](bug-unproven-roster.md): Accounts were named by a roster that nobody had proven.
 - [unsealed-twins](bug-unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
+- [up-returns-early](bug-up-returns-early.md): `up` returned while banks were still opening, if one bank of their process was suspended.
 - [upgrade-leaves-paid-message-to-former-bank](bug-upgrade-leaves-paid-message-to-former-bank.md): After the upgrade from 2.0.0, a paid pacs.008 is left to a bank that never paid it.
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
+- [watcher-keeps-sealed-history](bug-watcher-keeps-sealed-history.md): A watcher that was restored from an archive's backup kept all its sealed blocks.
 - [weightless-opening](bug-weightless-opening.md): An unchecked opening weighed nothing.
 - [wiped-gateway-counts-as-heard](bug-wiped-gateway-counts-as-heard.md): A wiped gateway that was started again counts as heard, and a certificate is voided unasked.
+- [wiped-gateway-waits](bug-wiped-gateway-waits.md): A wiped gateway with no backup and no twin cannot pay until it has rebuilt.
 - [wiped-signer-takes-a-seat](bug-wiped-signer-takes-a-seat.md): A signer's node that loses its disk follows the old committee and takes a seat in it.
 - [zero-wait](bug-zero-wait.md): A liar's wait of 0 ms cancelled every refill while ledger time stood still.
