@@ -16,7 +16,8 @@ header (`KnownActs`). Operations need nothing of the kind, since a batch that a 
 
 **Test.** `ReleasedBlocksTest`, in which every case of an act failed before. The changes to the rules since 80fac96 and d97caa40 were read line by line. The
 acts of the membership tests, damaged ones included, were also put into headers of versions 1 and 2 and run on the releases' own jars: 406 blocks on 1.0.0
-and 1,266 on 2.0.0 gave the same hash as this build. Operations were compared by reading, and by the releases' fixtures.
+and 1,266 on 2.0.0 gave the same hash as this build. Each release also made 18,500 blocks of random operations, with about 12,000 batches whose
+bytes were changed at random, repeated batches and suspensions. This build replayed them all to the same COMMITs.
 
 **Cost.** A version of the header. The next release that adds an act needs another.
 
