@@ -152,7 +152,7 @@ public final class Startup {
 
     /// Waiting does not help a gateway whose bank the ledger will not let pay, and the cure may need it running.
     private static boolean isBarredFromPaying(HttpResponse<byte[]> health) {
-        return List.of("bank_suspended", "key_not_in_force").contains(Survey.errorIn(health, "error"));
+        return List.of("bank_suspended", "key_not_in_force", "share_used_up").contains(Survey.errorIn(health, "error"));
     }
 
     private void tend() throws IOException {

@@ -170,6 +170,8 @@ final class Rosters {
         long askedNanos = fitness.running();
         return reads.newHead(minHeight, route(), deadlineNanos).thenApply(head -> {
             fitness.looked(askedNanos);
+            fitness.follow(
+                    head.proof().state().usage().log(), head.anchor().commit().timeMillis());
             return head;
         });
     }

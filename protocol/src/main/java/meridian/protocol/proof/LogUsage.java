@@ -1,5 +1,7 @@
 package meridian.protocol.proof;
 
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -9,7 +11,26 @@ import meridian.protocol.wire.Writer;
 public record LogUsage(long bytes, long second) implements Writable {
     public static final LogUsage NONE = new LogUsage(0, 0);
 
+    /// A leader's execution may trail a voter's by this many of one bank's batches, and it still has room for what is
+    /// owed.
+    public static final long TRAILING_BATCHES = 4L * Limits.WINDOW_BATCHES;
+
+    /// A bank may be this part of a day's share ahead of its even rate.
+    private static final int BURSTS_PER_DAY = 8;
+
     private static final long SECONDS_PER_DAY = 86_400;
+
+    /// The most that a bank may add at once. Where the share has room for a bank to be owed its batches, so has this.
+    public static long burstBytes(long bytesPerDay) {
+        long neverOwed = TRAILING_BATCHES * Batch.MAX_SIZE_BYTES;
+        long least = bytesPerDay > neverOwed ? Math.min(bytesPerDay, 2 * neverOwed) : 0;
+        return Math.max(least, bytesPerDay / BURSTS_PER_DAY);
+    }
+
+    /// What the bank may still add. Honest leaders order none of its batches unless this is above zero.
+    public long leftBytesAt(long timeMs, long bytesPerDay) {
+        return burstBytes(bytesPerDay) - bytesAt(timeMs, bytesPerDay);
+    }
 
     /// What is still used at a ledger time that is no earlier.
     public long bytesAt(long timeMs, long bytesPerDay) {

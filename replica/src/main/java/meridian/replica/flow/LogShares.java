@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import meridian.protocol.chain.Batch;
-import meridian.protocol.chain.Limits;
 import meridian.protocol.proof.BankState;
+import meridian.protocol.proof.LogUsage;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 
@@ -19,13 +19,6 @@ import meridian.protocol.roster.Roster;
 /// any may ask.
 public final class LogShares {
     private static final System.Logger LOG = System.getLogger(LogShares.class.getName());
-
-    /// A leader's execution may trail a voter's by this many of one bank's batches, and it still has room for what is
-    /// owed.
-    private static final long TRAILING_BATCHES = 4L * Limits.WINDOW_BATCHES;
-
-    /// A bank may be this part of a day's share ahead of its even rate.
-    private static final int BURSTS_PER_DAY = 8;
 
     private record Share(long sequence, long leftBytes) {}
 
@@ -59,7 +52,7 @@ public final class LogShares {
 
     /// Whether every honest leader finds room for that batch, so that one who leaves it out may be blamed.
     public boolean isOwedAfter(int bank, long sequence) {
-        return hasRoom(bank, sequence, TRAILING_BATCHES);
+        return hasRoom(bank, sequence, LogUsage.TRAILING_BATCHES);
     }
 
     /// How much of a block's applied batches no honest leader would have ordered.
@@ -85,13 +78,6 @@ public final class LogShares {
 
     private static long leftBytes(BankState bank, Roster roster, long timeMillis) {
         long bytesPerDay = roster.parameters().get(Parameter.BANK_BYTES_PER_DAY);
-        return burstBytes(bytesPerDay) - bank.usage().log().bytesAt(timeMillis, bytesPerDay);
-    }
-
-    /// The most that a bank may add at once. Where the share has room for a bank to be owed its batches, so has this.
-    public static long burstBytes(long bytesPerDay) {
-        long neverOwed = TRAILING_BATCHES * Batch.MAX_SIZE_BYTES;
-        long least = bytesPerDay > neverOwed ? Math.min(bytesPerDay, 2 * neverOwed) : 0;
-        return Math.max(least, bytesPerDay / BURSTS_PER_DAY);
+        return bank.usage().log().leftBytesAt(timeMillis, bytesPerDay);
     }
 }

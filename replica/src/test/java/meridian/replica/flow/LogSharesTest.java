@@ -56,8 +56,8 @@ class LogSharesTest {
 
     @Test
     void aSmallerShareLeavesABankItsProtectionFromACensor() {
-        assertEquals(12_000_000_000L, LogShares.burstBytes(12_000_000_000L));
-        assertTrue(LogShares.burstBytes(40_000_000_000L) > 17_000_000_000L);
+        assertEquals(12_000_000_000L, LogUsage.burstBytes(12_000_000_000L));
+        assertTrue(LogUsage.burstBytes(40_000_000_000L) > 17_000_000_000L);
     }
 
     private LogShares after(long usedBytes, long timeMillis) {

@@ -13,6 +13,7 @@ import meridian.client.Answer;
 import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Question;
@@ -90,6 +91,27 @@ class GatewayBacklogTest {
         assertTrue(stored > 1000 && stored * transferBytes < 1.1 * shareBytes, stored + " transfers");
         limited.within(ofSeconds(1))
                 .awaitAnswers(List.of(limited.bank(1).account(0).pay(greedy.account(0), 1)));
+    }
+
+    /// A share that is cut leaves the bank far ahead, as the upgrade from 2.0.0 can.
+    @Test
+    void aBankThatIsFarAheadOfItsShareIsToldSoAlsoByAGatewayThatOpens() {
+        for (int i = 0; i < 10; i++) consortium.within(Plots.PROMISED).awaitAnswers(bank.submit(transfers(60)));
+        Plots.enact(
+                consortium,
+                consortium.leader(),
+                new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, 86_400),
+                consortium.roster().banks());
+
+        for (int life = 1; life <= 2; life++) {
+            var _ = bank.submit(transfers(1));
+            consortium.runFor(ofSeconds(7));
+            assertEquals("share_used_up", bank.gateway().core().status().problem());
+            List<Payment> held = bank.submit(transfers(1));
+            consortium.await("its answer", held.getFirst()::isAnswered);
+            assertEquals(Reasons.OVERLOADED, held.getFirst().answer().reason());
+            bank.gateway().restart();
+        }
     }
 
     @Test

@@ -21,8 +21,8 @@ import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.LogUsage;
 import meridian.protocol.roster.Parameter;
-import meridian.replica.flow.LogShares;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -73,7 +73,7 @@ class StandstillRefillTest {
 
     /// The batches shrink, so that the last overdraws the share by one transfer at most.
     private void useUpShare(RogueGateway gateway) {
-        long leftBytes = LogShares.burstBytes(SHARE_BYTES) - 10_000;
+        long leftBytes = LogUsage.burstBytes(SHARE_BYTES) - 10_000;
         for (int transfers = 1000; transfers > 1; transfers /= 10) {
             for (Batch batch = nextBatch(gateway, transfers);
                     batch.sizeBytes() < leftBytes;
