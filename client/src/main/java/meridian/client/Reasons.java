@@ -20,6 +20,9 @@ public final class Reasons {
     /// The ledger goes on, but for seconds has taken nothing of this bank's, or this gateway's index has not.
     public static final String CHAIN_STUCK = "chain_stuck";
 
+    /// Only a problem of a gateway's status: the bank's chain stands still because it has used up its share of the log.
+    public static final String SHARE_USED_UP = "share_used_up";
+
     /// Pending: the writer may have the id, and this gateway can neither reach it nor take over.
     public static final String NOT_THE_WRITER = "not_the_writer";
 

@@ -415,7 +415,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         String problem = fitness.problem(tenure.state(), tenure.paymentKey());
         if (!problem.isEmpty()) return problem;
         if (tenure.seeksWriter()) return spare.problem();
-        if (tenure.isOpening() && status.problem().equals(Reasons.CHAIN_STUCK)) return Reasons.CHAIN_STUCK;
+        if (tenure.isOpening() && status.problem().equals(fitness.whyStuck())) return status.problem();
         // A standby alone can show it certificates.
         if (!nodes.areHeardWithin(STALE_NANOS) && !fitness.hasJustWoken()) return Reasons.NO_QUORUM;
         return tenure.writes().isDisabled() ? Reasons.CHAIN_STUCK : "";

@@ -4,6 +4,8 @@ import meridian.client.GatewayState;
 import meridian.client.Reasons;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.LogUsage;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class Fitness {
     private final long quorumTimeoutNanos;
     private final Certificates certificates;
     private @Nullable Roster proven;
+    private boolean isShareUsedUp;
     private long ranNanos;
     private long tickNanos;
     private long wokenNanos;
@@ -52,6 +55,17 @@ final class Fitness {
     /// A roster from a file may be years old, so only one that was proven in this life counts.
     void follow(Roster roster) {
         proven = roster;
+    }
+
+    /// Takes the bank's proven use of the log at a certified block of this time.
+    void follow(LogUsage used, long timeMillis) {
+        isShareUsedUp = proven != null
+                && used.leftBytesAt(timeMillis, proven.parameters().get(Parameter.BANK_BYTES_PER_DAY)) <= 0;
+    }
+
+    /// The problem of a chain that stands still.
+    String whyStuck() {
+        return isShareUsedUp ? Reasons.SHARE_USED_UP : Reasons.CHAIN_STUCK;
     }
 
     /// @param isWaiting something of the bank's chain is due: a batch in flight, or one that is still to be fetched
@@ -123,7 +137,7 @@ final class Fitness {
         String bar = barTo(paymentKey);
         if (bar != null) return bar;
         if (!hasQuorum()) return Reasons.NO_QUORUM;
-        if (isStuck()) return Reasons.CHAIN_STUCK;
+        if (isStuck()) return whyStuck();
         return state == GatewayState.OPENING && tickNanos - servedNanos >= TAKEOVER_NANOS ? state.label() : "";
     }
 }

@@ -278,7 +278,7 @@ final class Spare {
 
     /// Why a call could be paid neither through the writer nor in its place, or empty.
     String problem() {
-        if (line != null && hearsWriter()) return isWriterStuck() ? Reasons.CHAIN_STUCK : "";
+        if (line != null && hearsWriter()) return isWriterStuck() ? fitness.whyStuck() : "";
         if (isUncarried()) return Reasons.NO_QUORUM;
         return tenure.canTakeOver() ? "" : GatewayState.OPENING.label();
     }

@@ -171,7 +171,8 @@ final class Writes {
     private String whyUnanswered() {
         String bar = bar();
         if (bar != null) return bar;
-        return fitness.isStuck() ? Reasons.CHAIN_STUCK : Reasons.TIMEOUT;
+        if (!fitness.isStuck()) return Reasons.TIMEOUT;
+        return fitness.whyStuck().equals(Reasons.SHARE_USED_UP) ? Reasons.OVERLOADED : Reasons.CHAIN_STUCK;
     }
 
     /// One that would be turned away on old news waits until there has been time for new, and all later ones behind it.

@@ -711,7 +711,7 @@ components:
           type: [string, "null"]
           description: >-
             Why it cannot pay: `no_quorum`, `opening`, `bank_suspended`, `key_not_in_force`, `chain_stuck`, `stalled`,
-            `halted` or `stopped`.
+            `share_used_up`, `halted` or `stopped`.
         epoch: { type: integer, format: int64 }
         height: { type: integer, format: int64 }
         indexed_batches: { type: integer, format: int64 }
