@@ -32,6 +32,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [accountability](accountability.md): Proving who cheated.
 - [admission](admission.md): What a process accepts from its peers.
 - [signing-large-values](signing-large-values.md): Signing values of any size.
+- [choosing-a-restart](choosing-a-restart.md): Numbered ballots for the restart ceremony, and why they are safe.
 
 ## The ledger and its storage
 
