@@ -11,7 +11,7 @@ Two rounds of cures to the restart ceremony each grew new holes. This design rep
 There are n banks that are not suspended, and q = ⌊2n/3⌋ + 1 are the consortium.
 
 - At most f banks lie, with n ≥ 3f + 1. Whoever holds a stolen governance key that a plan's roster names is one of them.
-- An honest bank uses its governance key in one folder, and does not roll back `banks/NAME/restart*`. It moves a node's `signed-restart-*` with the identity key. Data folders may be lost, copied, restored and swapped at any time.
+- An honest bank uses its governance key in one folder, where a lock keeps two commands apart, and does not roll back `banks/NAME/restart*`. It moves a node's `signed-restart-*` with the identity key. Data folders may be lost, copied, restored and swapped at any time.
 - The rosters that one ceremony's plans name are so alike that a consortium of one and a consortium of another share an honest bank. No bank votes under a roster that its own node knows to be outdated, so they differ only if banks were admitted or suspended in blocks that some signers lack.
 - For progress, q honest banks take part, with `--void-lost-blocks` if others stay away, one holds the ledger, and they stop starting ballots for long enough to finish one. A call-off needs its refusers to have the keys that the roster names.
 
@@ -35,7 +35,7 @@ Only approvals restart the ledger, and their format is unchanged. So receipts, n
 
 **The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key, with a twin beside the genesis. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once all but f of the banks with a member or standby have accepted, so the others and f liars are no quorum, even if lost blocks have swapped seats. `--void-lost-blocks` waives that: see [what no design keeps](bug-old-committee-returns.md).
 
-**No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so and a certificate that the plan keeps is as high. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies.
+**No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so and a certificate that the plan keeps is as high. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies. A word is as of its report: a bank that has cancelled and paid since must not leave that report to be used, which the dates of reports prevent unless all the later blocks are lost too.
 
 ## Not chosen
 

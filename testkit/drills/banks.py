@@ -228,9 +228,11 @@ class Consortium:
         planner = next(bank for bank in whole if blocks[bank] == chosen)
         while (tried := trial(planner)).returncode:
             refusal = tried.stderr.splitlines()[-1]
-            named = [bank for bank in parties if bank is not planner and re.search(rf" {bank.name}\b", refusal)]
+            named = [bank for bank in parties if re.search(rf" {bank.name}\b", refusal)]
             require("--abandon-branch" in refusal and named and abandoned.isdisjoint(named), refusal)
             abandon(named)
+            # The planner's own gateway may have been shown the other branch.
+            planner = next(bank for bank in whole if blocks[bank] == chosen and bank not in abandoned)
         return sorted(parties, key=lambda bank: (bank is not planner, bank in abandoned))
 
     def verify_receipts(self):

@@ -11,6 +11,7 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.OwnBank;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
+import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +45,11 @@ final class Party {
         var banks = new ArrayList<OwnBank>();
         for (String name : wanted) banks.add(OwnBank.of(cluster, name));
         return banks;
+    }
+
+    /// Two commands at once could each promise what the other forbids.
+    FolderLock lockPromises() throws IOException {
+        return FolderLock.acquire(allBanks().getFirst().folder());
     }
 
     EpochChain founding() throws IOException {

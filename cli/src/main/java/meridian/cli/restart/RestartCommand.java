@@ -165,6 +165,7 @@ public final class RestartCommand extends CommandGroup {
         Reports reports = copies.getFirst().plan().check(party.founding());
         var rounds = new Rounds(copies, party.founding(), losses.accepted);
         List<OwnBank> banks = party.banks();
+        try (var _ = party.lockPromises()) {
         Withdrawal.requireHeld(party.dir.open());
         banks.forEach(rounds::requireOpenTo);
         var newcomers = banks.stream()
@@ -172,6 +173,7 @@ public final class RestartCommand extends CommandGroup {
                 .toList();
         if (!newcomers.isEmpty()) new Scrutiny(party, losses, rounds).checkAndAbstain(newcomers, reports);
         rounds.sign(banks);
+}
         PublicFiles.publish(files.getFirst(), Json.toBytes(party.files().toJson(rounds.file())));
         Terminal.note(summary(rounds.plan()));
         Terminal.out().println(rounds.describe());
@@ -210,8 +212,10 @@ public final class RestartCommand extends CommandGroup {
                     handovers);
             DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
         }
+        try (var _ = party.lockPromises()) {
         for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
         Withdrawal.end(cluster, party.allBanks());
+}
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.out().println(summary(plan));
     }
@@ -227,11 +231,12 @@ public final class RestartCommand extends CommandGroup {
         PlanFile refused = party.files().readPlan(file);
         Ballot ballot = refused.plan().ballot(refused.votes().number(), party.founding());
         DurableFiles.createFolder(out);
+        try (var _ = party.lockPromises()) {
         for (OwnBank bank : party.banks()) {
             PublicFiles.publish(
                     out.resolve(bank.name() + ".refusal.json"),
                     Json.toBytes(party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot))));
-        }
+        }}
     }
 
     @Command(description = "Call the ceremony off at your bank once the ledger runs without it, and start everything.")
@@ -245,6 +250,7 @@ public final class RestartCommand extends CommandGroup {
         var refusals = new ArrayList<CallOff.Refusal>();
         for (Path file : Objects.requireNonNullElse(files, List.<Path>of()))
             refusals.addAll(party.files().readRefusal(file));
+        try (var _ = party.lockPromises()) {
         boolean hadSigned = false;
         for (OwnBank bank : party.allBanks()) {
             var promises = new Promises(bank);
@@ -258,6 +264,7 @@ public final class RestartCommand extends CommandGroup {
             return;
         }
         Withdrawal.end(cluster, party.allBanks());
+}
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.note("The ceremony is called off here");
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import meridian.cli.consortium.OwnNodes;
 import meridian.protocol.committee.Member;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.FolderLock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,9 @@ class BallotsTest extends CeremonySandbox {
     void signaturesAndRefusalsOfOnePlanLeaveAWayOnAndTheSamePlanCanBeSignedAgain() throws Exception {
         report();
         run(plan(first) + as("B01"));
+        try (var _ = FolderLock.acquire(dir.resolve("banks/B01"))) {
+            fails("another process is running", "restart sign " + first + as("B01", "B02"));
+        }
         run("restart sign " + first + as("B01", "B02"));
         run("restart refuse " + first + " --out " + root + as("B03", "B04"));
         fails("--ballot 2", "restart sign " + first + as("B03"));
