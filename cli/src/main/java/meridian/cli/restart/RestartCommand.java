@@ -166,14 +166,14 @@ public final class RestartCommand extends CommandGroup {
         var rounds = new Rounds(copies, party.founding(), losses.accepted);
         List<OwnBank> banks = party.banks();
         try (var _ = party.lockPromises()) {
-        Withdrawal.requireHeld(party.dir.open());
-        banks.forEach(rounds::requireOpenTo);
-        var newcomers = banks.stream()
-                .filter(bank -> !new Promises(bank).hasVotedFor(rounds.ballot()))
-                .toList();
-        if (!newcomers.isEmpty()) new Scrutiny(party, losses, rounds).checkAndAbstain(newcomers, reports);
-        rounds.sign(banks);
-}
+            Withdrawal.requireHeld(party.dir.open());
+            banks.forEach(rounds::requireOpenTo);
+            var newcomers = banks.stream()
+                    .filter(bank -> !new Promises(bank).hasVotedFor(rounds.ballot()))
+                    .toList();
+            if (!newcomers.isEmpty()) new Scrutiny(party, losses, rounds).checkAndAbstain(newcomers, reports);
+            rounds.sign(banks);
+        }
         PublicFiles.publish(files.getFirst(), Json.toBytes(party.files().toJson(rounds.file())));
         Terminal.note(summary(rounds.plan()));
         Terminal.out().println(rounds.describe());
@@ -213,9 +213,9 @@ public final class RestartCommand extends CommandGroup {
             DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
         }
         try (var _ = party.lockPromises()) {
-        for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
-        Withdrawal.end(cluster, party.allBanks());
-}
+            for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
+            Withdrawal.end(cluster, party.allBanks());
+        }
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.out().println(summary(plan));
     }
@@ -232,11 +232,12 @@ public final class RestartCommand extends CommandGroup {
         Ballot ballot = refused.plan().ballot(refused.votes().number(), party.founding());
         DurableFiles.createFolder(out);
         try (var _ = party.lockPromises()) {
-        for (OwnBank bank : party.banks()) {
-            PublicFiles.publish(
-                    out.resolve(bank.name() + ".refusal.json"),
-                    Json.toBytes(party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot))));
-        }}
+            for (OwnBank bank : party.banks()) {
+                PublicFiles.publish(
+                        out.resolve(bank.name() + ".refusal.json"),
+                        Json.toBytes(party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot))));
+            }
+        }
     }
 
     @Command(description = "Call the ceremony off at your bank once the ledger runs without it, and start everything.")
@@ -251,20 +252,20 @@ public final class RestartCommand extends CommandGroup {
         for (Path file : Objects.requireNonNullElse(files, List.<Path>of()))
             refusals.addAll(party.files().readRefusal(file));
         try (var _ = party.lockPromises()) {
-        boolean hadSigned = false;
-        for (OwnBank bank : party.allBanks()) {
-            var promises = new Promises(bank);
-            hadSigned |= promises.voter().last() != null;
-            promises.callOff(refusals);
+            boolean hadSigned = false;
+            for (OwnBank bank : party.allBanks()) {
+                var promises = new Promises(bank);
+                hadSigned |= promises.voter().last() != null;
+                promises.callOff(refusals);
+            }
+            if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
+                String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
+                if (!hadSigned) throw new CommandFailure(stalled + "; see 'meridian status'");
+                Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
+                return;
+            }
+            Withdrawal.end(cluster, party.allBanks());
         }
-        if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
-            String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
-            if (!hadSigned) throw new CommandFailure(stalled + "; see 'meridian status'");
-            Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
-            return;
-        }
-        Withdrawal.end(cluster, party.allBanks());
-}
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.note("The ceremony is called off here");
     }
