@@ -32,7 +32,7 @@ final class GovernanceRules {
 
     private GovernanceRules() {}
 
-    static Enactment.Deed govern(Draft draft, Act.Governance act) {
+    static Enactment.Deed govern(Draft draft, Act.Governance act, int headerVersion) {
         Proposal proposal = act.proposal();
         String id = proposal.hash().toString();
         require(!draft.executed.has(id), "the proposal has already taken effect");
@@ -47,6 +47,9 @@ final class GovernanceRules {
             int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : MembershipRecords.MAX_EXECUTED;
             require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
         }
+        // Earlier releases took such a bank, and their blocks must replay as they ran.
+        if (headerVersion >= 3 && proposal.change() instanceof Change.OfDescription described)
+            described.bank().requireOwnNames(draft.roster);
         draft.roster = changed(draft, proposal.change());
         return new Enactment.Governed(proposal, act.approvals().size());
     }

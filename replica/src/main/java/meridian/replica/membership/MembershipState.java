@@ -172,7 +172,7 @@ public final class MembershipState implements Writable {
             case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());
             case Act.DatedVotingKey key -> SeatRules.datedVotingKey(draft, key);
             case Act.Conviction conviction -> SeatRules.convict(draft, conviction);
-            case Act.Governance governance -> GovernanceRules.govern(draft, governance);
+            case Act.Governance governance -> GovernanceRules.govern(draft, governance, headerVersion);
             case Act.Restart restart -> SeatRules.restart(draft, restart);
             case Act.Safeguard safeguard -> SafeguardRules.safeguard(draft, safeguard);
             case Act.Standstill standstill -> {
