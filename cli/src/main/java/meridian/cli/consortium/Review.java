@@ -7,14 +7,11 @@ import meridian.cli.cluster.Cluster;
 import meridian.protocol.act.Change;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.Genesis;
-import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
 
-/// Refuses to propose, approve or enact what the ledger would take, though it harms a bank that does nothing wrong.
+/// Refuses to propose, approve or enact what harms a bank that does nothing wrong.
 final class Review {
-    private static final int HEAD_OFFICE_CHARACTERS = 8;
-
     private Review() {}
 
     static void check(Change change, Cluster cluster) throws IOException {
@@ -27,19 +24,12 @@ final class Review {
         }
     }
 
-    /// A BIC that two banks claim names neither. An unlisted branch stands for its head office, and a name in small
-    /// letters for the one in capitals, so a bank that took such a spelling would get the other's payments.
+    /// The ledger would refuse it too, but only after the banks have approved it.
     static void requireOwnNames(BankDescription bank, Roster roster) {
-        String bic = bank.bic();
-        String headOffice = bic == null ? null : bic.substring(0, HEAD_OFFICE_CHARACTERS);
-        Bank listed = roster.bankNamed(bank.name());
-        boolean isItsOwnBranch = listed != null && Names.isSameBic(bic, listed.bic());
-        for (Bank other : roster.banks()) {
-            if (other.name().equals(bank.name())) continue;
-            if (listed == null && other.name().equalsIgnoreCase(bank.name()))
-                throw new CommandFailure(bank.name() + " differs from " + other.name() + " only in case");
-            if (Names.isSameBic(bic, other.bic()) || (Names.isSameBic(headOffice, other.bic()) && !isItsOwnBranch))
-                throw new CommandFailure(bank.name() + " claims the BIC " + bic + ", which is that of " + other.name());
+        try {
+            bank.requireOwnNames(roster);
+        } catch (MalformedException refusal) {
+            throw new CommandFailure(String.valueOf(refusal.getMessage()), refusal);
         }
     }
 }

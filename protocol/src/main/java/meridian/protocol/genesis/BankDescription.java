@@ -9,6 +9,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.FlaggedKey;
 import meridian.protocol.roster.Names;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,30 @@ public record BankDescription(
         implements Signable {
     public static final int MAX_NODES = 256;
 
+    private static final int HEAD_OFFICE_CHARACTERS = 8;
+
     public BankDescription {
         Names.checkBank(name);
         Names.checkBic(bic);
         nodes = List.copyOf(nodes);
         require(nodes.size() <= MAX_NODES, "a bank describes at most " + MAX_NODES + " nodes");
+    }
+
+    /// A BIC that two banks claim names neither. An unlisted branch stands for its head office, and a name in small
+    /// letters for the one in capitals, so a bank that took such a spelling would get the other's payments.
+    public void requireOwnNames(Roster roster) {
+        String headOffice = bic == null ? null : bic.substring(0, HEAD_OFFICE_CHARACTERS);
+        Bank listed = roster.bankNamed(name);
+        boolean isItsOwnBranch = listed != null && Names.isSameBic(bic, listed.bic());
+        for (Bank other : roster.banks()) {
+            if (other.name().equals(name)) continue;
+            require(
+                    listed != null || !other.name().equalsIgnoreCase(name),
+                    name + " differs from " + other.name() + " only in case");
+            require(
+                    !Names.isSameBic(bic, other.bic()) && (isItsOwnBranch || !Names.isSameBic(headOffice, other.bic())),
+                    name + " claims the BIC " + bic + ", which is that of " + other.name());
+        }
     }
 
     public Bank toBank(int index) {
