@@ -54,7 +54,10 @@ public final class Backups {
     /// Checks a backup, and puts its index in place of that of a stopped gateway. Evidence is added, never removed.
     public static IndexSummary restore(Path backup, Path data, Hash ledger, int bank) {
         IndexSummary summary = check(backup, ledger, bank);
-        try (var _ = FolderLock.acquire(data)) {
+        boolean isNew = !Files.exists(data.resolve(FolderLock.FILE_NAME));
+        try (var lock = FolderLock.acquire(data)) {
+            // A gateway would otherwise take the folder for one that an earlier release has run on.
+            if (isNew) lock.upgraded();
             copy(backup, data);
             return summary;
         } catch (IOException e) {

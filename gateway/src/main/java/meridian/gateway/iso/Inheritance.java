@@ -114,17 +114,17 @@ public final class Inheritance {
                 .thenAccept(_ -> {});
     }
 
-    /// A branch that had no row of its own stood for its head office's bank.
+    /// A branch that had no row of its own stood for its head office's bank. A spare's index may trail the record.
     static CompletableFuture<Rivals> rivalsOf(Agent agent, LedgerCalls ledger) {
         UUID ownBranch = Mark.inherited(Agent.withBic(agent.bic())).id("open");
-        return ledger.usedAmong(List.of(ownBranch), LedgerCalls.ANY_HEIGHT).thenCompose(listed -> {
+        return ledger.usedAmong(List.of(ownBranch), LedgerCalls.NEWEST).thenCompose(listed -> {
             var identifiers = new ArrayList<>(agent.identifiers());
             if (listed.isEmpty() && !agent.bic().isEmpty()) identifiers.add(agent.headOffice());
             List<Mark> marks =
                     identifiers.stream().distinct().map(Mark::inherited).toList();
             List<UUID> elsewhere =
                     marks.stream().map(mark -> mark.id("elsewhere")).toList();
-            return ledger.usedAmong(elsewhere, LedgerCalls.ANY_HEIGHT)
+            return ledger.usedAmong(elsewhere, LedgerCalls.NEWEST)
                     .thenApply(used -> new Rivals(!used.isEmpty(), marks));
         });
     }
