@@ -7,13 +7,15 @@ again.
 
 **Cause.** Only the first id was asked whose the ids are.
 
-**Fix.** On a ledger that 1.0.0 founded, the 16 ids behind an unused first id are looked at. If one holds an unsealed
+**Fix.** On a ledger that 1.0.0 founded, the ids behind an unused first id are looked at, up to 16 places behind the request's
+last twin. At first it was only the next 16, which missed a file of several banks that was made again with one transaction less. If one holds an unsealed
 transfer that the request does not have in that place, the first id is rejected as `id_reused`, and with it the other
-twins. **It is still open where 1.0.0 left the first 17 ids of one set all unused.**
+twins. **It is still open where 1.0.0 paid a twin further back than that,** as when the message has lost over 16 twins, or
+beyond a request's 65,536 places.
 
 **Test.** `UnsealedTransfersTest`, which also shows what is open.
 
-**Cost.** On such ledgers, 17 searches of the index for each transaction with no UETR, and a proven head for each 8,192
+**Cost.** On such ledgers, 17 searches of the index for each transaction with no UETR, one for each place of a set of twins, and a proven head for each 8,192
 searches.
 
 **Not chosen.** Each id is a hash of the identifiers and a place, and 1.0.0 stored neither, so a place can only be

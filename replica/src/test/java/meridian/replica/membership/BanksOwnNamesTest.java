@@ -48,6 +48,12 @@ class BanksOwnNamesTest {
                 .description()
                 .bank();
         return new BankDescription(
-                name, bic, bank.paymentKey(), bank.gatewayKey(), bank.governanceKey(), bank.treasuryKey(), bank.nodes());
+                name,
+                bic,
+                bank.paymentKey(),
+                bank.gatewayKey(),
+                bank.governanceKey(),
+                bank.treasuryKey(),
+                bank.nodes());
     }
 }

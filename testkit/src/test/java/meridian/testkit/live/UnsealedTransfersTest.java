@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Messages whose ids hold no seal, on the ledger that release 1.0.0 recorded for [CompatibilityTest].
 class UnsealedTransfersTest {
@@ -81,6 +84,20 @@ class UnsealedTransfersTest {
         payAtPlace(2, "whole", "B01-4");
         submit(pacs008("whole", twin("B01-4", "1"), twin("B01-4", "7")));
         assertEquals("99992.00", cluster.balance("B01-4"));
+    }
+
+    /// As in a file of several banks that was made again with one transaction less, or one more.
+    @ParameterizedTest
+    @CsvSource({"39, B01-6", "41, B01-7"})
+    void norIsOneThatHasMovedALittleInALongMessage(int place, String from) throws Exception {
+        payAtPlace(40, "long " + place, from);
+        var twins = new ArrayList<>(Collections.nCopies(place - 1, twin("B04-6", "1")));
+        twins.add(twin(from, "7"));
+
+        assertEquals(
+                "RJCT AM05",
+                submit(pacs008("long " + place, twins.toArray(String[]::new))).getLast());
+        assertEquals("99993.00", cluster.balance(from));
     }
 
     @Test
