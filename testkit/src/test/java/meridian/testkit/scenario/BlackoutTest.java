@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofSeconds;
 
 import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Simulation;
@@ -14,14 +15,26 @@ class BlackoutTest {
     /// A small block takes about a kilobyte.
     private static final long NANOS_PER_STORED_BYTE = 5000;
 
-    /// On twelve shared cores, cold members took about 5 ms to replay each small block.
+    private static final long USUAL_WORK = FollowerSettings.defaults().snapshotWork();
+
     @Test
     void membersThatShareCoresResumeWithinTenSecondsOfABlackout() {
-        FollowerSettings usual = FollowerSettings.defaults();
+        resumeAfterABlackout(USUAL_WORK);
+    }
+
+    /// Twelve times the setting gives a small ledger the spacing that 15 million accounts have.
+    @Test
+    @KnownBug("waited 10000 ms")
+    void soDoThoseOfALargeLedger() {
+        resumeAfterABlackout(12 * USUAL_WORK);
+    }
+
+    /// On twelve shared cores, cold members took about 5 ms to replay each small block.
+    private static void resumeAfterABlackout(long snapshotWork) {
         Consortium consortium = Simulation.withSeed(1)
                 .cores(4)
                 .banks(2)
-                .tuned(tuning -> tuning.with(tuning.follower().withSizes(usual.snapshotWork(), 1, 16 << 10)))
+                .tuned(tuning -> tuning.with(tuning.follower().withSizes(snapshotWork, 1, 16 << 10)))
                 .start();
         var traffic = consortium.startTraffic(100);
         consortium.runFor(ofSeconds(20));
