@@ -33,3 +33,28 @@ That ledger has about 600 blocks, so the gain is the quiet start's. What standby
 **Cost.** After a blackout, standbys and watchers are ready up to 12 s later, so a seat that is free then is filled later. If the ledger stays
 down, a standby that has restarted answers no read for 12 s, where it was 5. A small ledger's members write up to twelve times as many
 snapshots, each of a small state.
+
+## What remains
+
+It is not closed. These are all the runs of `chaos` that were made, with the longest wait after each episode that restarts the members.
+
+| Build | Cores | Seed and episodes | Waits, s | Broken |
+|---|---|---|---|---|
+| Before | 8 | 21, all | Over 20 | `SERVICE_RESUMES` |
+| Quiet start, and members' snapshots | 8 | 11, four kinds | 10.8, 19.9, 68.7 | That, and a cheat replaced after 35 s |
+| And the watchers' links, under a profiler | 8 | 11, `blackout` | 6.4 at most, in three | Nothing |
+| And abandoned calls refused | 8 | 11, four kinds | 8.7, 19.2, 12.4, 20.5, 10.1 | `SERVICE_RESUMES` |
+| And standbys' snapshots, as all below | 8 | 11, four kinds | 11.3, 9.0, 6.7, 19.0, 15.6 | `SERVICE_RESUMES` |
+| | 8 | 12, four other kinds | Under 4 | Nothing |
+| | 12 | 21, all | 6.3, 5.5, 7.9, 3.9 | Nothing |
+| | 12 | 11, all | 6.1, 7.0, 6.1, 11.6 | `SERVICE_RESUMES`, for one bank |
+| | 12 | 12, all | 9.2, 8.6, 7.4 | Nothing |
+
+In the misses that we read, members had their state after 3 to 8 s. Then several cold leaders lost their views, at one to three seconds each, and
+a bank's two gateways took it from each other. Neither was changed. `testkit/drills/hosts` needs 32 cores, and was not run.
+
+A ledger of 15 million accounts keeps its spacing, so a light load can leave its members 4,096 small blocks to replay.
+`BlackoutTest.soDoThoseOfALargeLedger` shows that, and is expected to fail.
+
+With three members, three standbys and two watchers started after a blackout, and so no quorum, the watchers had a member's proof of a cheat 14.5 s after the start.
+With all started again, a standby had the cheat's seat after 12.0 s.
