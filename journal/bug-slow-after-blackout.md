@@ -49,6 +49,7 @@ It is not closed. These are all the runs of `chaos` that were made, with the lon
 | | 12 | 21, all | 6.3, 5.5, 7.9, 3.9 | Nothing |
 | | 12 | 11, all | 6.1, 7.0, 6.1, 11.6 | `SERVICE_RESUMES`, for one bank |
 | | 12 | 12, all | 9.2, 8.6, 7.4 | Nothing |
+| | 12 | 13, all | 6.0, 6.0, 5.6 | Nothing |
 
 In the misses that we read, members had their state after 3 to 8 s. Then several cold leaders lost their views, at one to three seconds each, and
 a bank's two gateways took it from each other. Neither was changed. `testkit/drills/hosts` needs 32 cores, and was not run.
