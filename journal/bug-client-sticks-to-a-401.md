@@ -6,7 +6,9 @@
 
 **Cause.** Every status below 500 counted as service.
 
-**Fix.** A 4xx that has neither an outcome nor a height ends no other attempt, is returned only if no gateway said more, and draws no later call. The commands did this already.
+**Fix.** A 4xx that has neither an outcome nor a height ends no other attempt, is returned only if no gateway said more, and draws no later call. 
+A second model-run test showed that it still hid a timeout at the first gateway, whose attempt then paid. Such a failure now comes first.
+The commands never dropped an attempt for a 4xx. They do stop at one from the first gateway, since their folder has a token for each.
 
 **Test.** `gateway.test.ts`.
 

@@ -6,16 +6,17 @@
 
 **Cause.** Until a connection has shown a token, it shares a bounded lobby with all others that have not.
 
-**What is cured.** A connection that has shown its token is out of the lobby, and so is safe. One from another address than the flood's is not driven out. One whose request comes with its first bytes is read
+**What is cured.** A connection that has shown its token is out of the lobby, and so is safe. One from another address than the flood's is not driven out. Without TLS, one whose request comes with its first bytes is read
 before it can be closed.
 
 **Why the rest cannot be.** Let the flood send, from the newcomer's address, exactly what the newcomer has sent so far, which holds no secret yet. To the server they are then the same. It has files for a bounded
-number S of them, so of N it keeps the newcomer with a chance of S in N at best, and reads it after N/2 others on average. That holds for any rule.
+number S of them, so of N it keeps the newcomer with a chance of S in N at best, and reads it after N/2 others on average. That holds for any rule, as long as the first bytes hold no secret.
 
 | Other design | Why it does not help |
 |---|---|
 | A listener for each bank | The flood can call that one too. It helps only behind a firewall, which tells callers apart by address, and the lobby does that already |
 | Client certificates | They come a round trip into the handshake, so the flood stops just before that point |
+| A secret in the first bytes: a TLS ticket or shared key, TCP-AO, a tunnel | That does help, but every caller must then be set up for it, and ordinary HTTP clients are not. A tunnel can be put in front today |
 | No state until the token has come | The kernel holds the socket then, in a queue that is bounded too |
 
 **Test.** `KnownFloodsTest`, marked `@KnownBug`. `SharesTest` has the case of another address.

@@ -7,14 +7,18 @@
 **Cause.** Only writes took an outcome off the list of those that nobody had been told. A spare's reads never reached the writer at all.
 
 **Fix.** Each gateway notes what its lookups, receipts and feed have shown, in `Shown`. Statements and holds read the feed. A resend is called new only if the writer has not shown the outcome,
-and each spare has said since the resend that it has shown nothing at that height or above. A call that came before its batch was signed is still new, since nobody could have had its outcome then.
+and each spare has said since the resend that it has not either. A call that came before its batch was signed is still new, since nobody could have had its outcome then.
 
 **Test.** `FirstAnswersTest`. The simulator now also fails any `replayed: false` for a call that came after a lookup gave the outcome.
 
-**Cost.** A round trip to the spare, beside the look that such a resend made already. The feed, and any read at a spare, counts for all lower heights too.
+**Cost.** A round trip to the spare, beside the look that such a resend made already. A page of the feed counts for all lower heights too.
 So at a bank that follows its feed, a transfer whose first attempt timed out mostly gets no `replayed: false`.
 
-**Failed attempt.** The promise was first reworded to leave lookups out.
+**Failed attempts.** The promise was first reworded to leave lookups out. A model-run test then found two faults in the fix. A spare named only the highest height that it had shown, so a lookup of a later transfer made
+an earlier one a replay; it is now asked about each outcome. And a writer with two spares stopped minding one that had been silent for 10 s; it now counts how many it has had at once.
+
+**Left.** A writer that has started since a spare was cut off from it does not know of that spare, and calls new what the spare has shown. Keeping the count of spares on disk would cure that, but for a wiped writer.
+There was no time. `FirstAnswersTest` has the known failure.
 
 **What a gateway cannot know.** A caller may learn an outcome from the payee, from a node, or from a gateway that has never reached the writer. The writer sees the same as for a caller who has learnt nothing, to whom 2.0.0 promises
 `replayed: false`. No design serves both.

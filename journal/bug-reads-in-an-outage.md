@@ -29,5 +29,6 @@ against the certificate that it holds. The file is `meridian-balance/2`, which b
 
 **Cost.** A second form of the balance's file, which older verifiers refuse. It comes only where the answer was 503. `BalanceProof.anchor()` is null for it, and `commit()` serves both.
 
-**Left.** The feed, receipts and the ledger's facts at that height, which are 503 until the quorum is back. A member serves the feed from its block log, which takes only certified blocks. This could be built, and was not attempted.
+**Left.** A model-run test found that only the writer can do this, since a spare holds no early certificate, and that members which restart in the outage no longer have the state. `OwnFloorTest` has the first as a known failure.
+Also the feed, receipts and the ledger's facts at that height, which are 503 until the quorum is back. A member serves the feed from its block log, which takes only certified blocks. This could be built, and was not attempted.
 A large block may have no root of the accounts, and then no state at that height can be proved, whatever its certificate. For the feed, `OwnFloorTest` has a known failure.

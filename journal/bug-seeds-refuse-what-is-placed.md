@@ -12,6 +12,8 @@ Scenarios then showed two more ways with no liar: a full writer that was just cu
 A twin pays only after 2f+1 members have executed its opening, and any 2f+1 answers include an honest one of those. So 2f+1 answers that name the writer's own opening prove that it knew every id when the call came.
 The rules on looks are deleted. HTTP, the SDK, TypeScript and the commands only pass the status on, and ISO 20022 says `PDNG` for both.
 
+**On real processes** a model-run test showed it in 6 rounds of 6 by cutting the writer off as an outage ended. With the fix, all 351 such answers of 6 rounds were `unknown`.
+
 **Test.** `ProvenRefusalsTest`, and `UnknownFateTest.aWriterThatMissesTheEndOfAnOutageKnowsNoFateForWhatItsSpareThenPaid` for the seeds' case. These four failed before.
 
 **Cost.** A refusal takes a round trip, and an `unknown` up to a second at a writer that was just cut off. `Polled` has 32 more bytes.
@@ -25,7 +27,7 @@ Then there is no proof. Take a writer that hears f+1 members of 3f+1, all naming
 and a second gateway pays through the liars and the other 2f. The writer gets the same messages in both. Nor can it know that it is alone: a new gateway must be able to open when the old one is gone for good,
 and cannot tell that from a cut.
 
-So a design either says `unknown` to every bank in every such outage, or can be wrong in the second world. Beside a twin that it has heard from, or if it is set up as a spare, a gateway says `unknown`.
+So unless operators declare that their bank has one gateway, a design either says `unknown` to every bank in every such outage, or can be wrong in the second world. Beside a twin that it has heard from, or if it is set up as a spare, a gateway says `unknown`.
 Otherwise it says `refused` if f+1 members name its opening after the call and none has named another, since a bank with one gateway is promised that word in an outage, and there it is always true.
 It is false only with a lying member, a partition and a second gateway that the writer has not heard from since it started, all at once. `ProvenRefusalsTest.aWriterThatIsCutOffWithALiarKnowsNoFate` shows that, marked `@KnownBug`.
 A caller who follows the manual loses nothing by it, since the attempt that paid was not refused. Making `Refusals.isWordEnough` false gives the other design.

@@ -6,13 +6,13 @@
 
 **Cause.** The ledger applies whatever the bank signs. Only the gateway keeps an id from being paid twice, so it must know that an id is new before it signs.
 
-**What is cured.** A gateway backs itself up every minute by default, and restores itself. A spare has an index of its own. While it rebuilds, a gateway answers the ids that it has indexed so far.
+**What is cured.** A gateway backs itself up every minute by default, and restores itself. The default store outlives a wiped folder, but not a lost disk. A spare has an index of its own. While it rebuilds, a gateway answers the ids that it has indexed so far.
 
 **Why the rest stays.** Callers choose their ids freely, and a resend may be of any age, so any id may be anywhere in the bank's chain. The certified state commits to that chain only by a hash of hashes.
 A gateway that has skipped one batch has seen the same bytes whether or not that batch holds the id, so if it signs, it pays some resend twice. Hence somebody whom it can believe must have read every batch.
 With no backup and no twin, nobody has, and the first to do so needs time in proportion to the history.
 
-That leaves only having somebody else keep an index beforehand, which is a backup by another name:
+Ids with a time in them would bound the search, but callers hold ids that have none. That leaves only having somebody else keep an index beforehand, which is a backup by another name:
 
 | Who | Why not |
 |---|---|

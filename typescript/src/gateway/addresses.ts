@@ -6,6 +6,9 @@ const DOWN_MS = 1000;
 
 type Ending<T> = { position: number } & ({ value: T } | { failure: unknown });
 
+const wasNeverSent = (failure: unknown) =>
+  failure instanceof Error && (failure.cause as { code?: string } | undefined)?.code === "ECONNREFUSED";
+
 /**
  * A bank's gateways, of which any takes any call. It stays with the one that serves, and makes the same call at the
  * next as soon as that one fails or has served nothing for a moment.
@@ -23,7 +26,8 @@ export class Addresses {
 
   /**
    * The first value that `serves`, or else the first that `suffices`, or the last at all. One that `isRejection` comes
-   * after any other, and draws no later call to its gateway. With no value, it throws the last failure.
+   * after any other and after the failure of an attempt that may have arrived, and draws no later call to its gateway.
+   * With no value, it throws the last failure.
    */
   async call<T>(
     attempt: (url: string, unwanted: AbortSignal) => Promise<T>,
@@ -34,6 +38,10 @@ export class Addresses {
     const over = new AbortController();
     const underWay = new Map<number, Promise<Ending<T>>>();
     const untried = this.#urls.map((_, step) => (this.#current + step) % this.#urls.length);
+    const rank = (ending: Ending<T>) => {
+      if ("failure" in ending) return wasNeverSent(ending.failure) ? 0 : 2;
+      return isRejection(ending.value) ? 1 : suffices(ending.value) ? 4 : 3;
+    };
     let best: Ending<T> | undefined;
     try {
       while (untried.length > 0 || underWay.size > 0) {
@@ -55,9 +63,7 @@ export class Addresses {
           return ending.value;
         }
         if ("failure" in ending) this.#failedAt.set(ending.position, performance.now());
-        if (best && "value" in best && (suffices(best.value) || ("value" in ending && isRejection(ending.value))))
-          continue;
-        if ("value" in ending || best === undefined || "failure" in best) best = ending;
+        if (best === undefined || (rank(best) < 4 && rank(ending) >= rank(best))) best = ending;
       }
     } finally {
       over.abort();

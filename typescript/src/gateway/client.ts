@@ -1,3 +1,4 @@
+import { setImmediate } from "node:timers/promises";
 import { stringify } from "lossless-json";
 import { z } from "zod";
 import { Epochs } from "../ledger/epochs.js";
@@ -53,7 +54,11 @@ export type Uncertified = z.output<typeof uncertifiedSchema>;
 
 const outcomeSchema = z.union([
   uncertifiedSchema,
-  z.object({ status: z.enum(["applied", "declined", "cancelled"]), receipt: z.unknown() }),
+  z.object({
+    status: z.enum(["applied", "declined", "cancelled"]),
+    height: z.bigint().optional(),
+    receipt: z.unknown(),
+  }),
 ]);
 
 const toldSchema = z.object({
@@ -123,6 +128,9 @@ const higher = (one: bigint, other: bigint) => (one > other ? one : other);
 /** For the gateway's answer to arrive, once its own time for the call has passed. */
 const GRACE_MS = 1000;
 
+/** Checking more at a stretch would hold up the rest of the program. */
+const RECEIPTS_PER_TURN = 16;
+
 /** `fetch` itself gives up after 300 s. */
 const LONGEST_WAIT_MS = 290_000;
 
@@ -159,7 +167,7 @@ export class Gateway {
     for (const [position, transfer] of transfers.entries()) {
       const outcome = await this.#outcome(until, transfer.id, answers[position]);
       check(!("file" in outcome) || settles(outcome, transfer), `the receipt of ${transfer.id} has other terms`);
-      outcomes.push(outcome);
+      if (outcomes.push(outcome) % RECEIPTS_PER_TURN === 0) await setImmediate();
     }
     return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
   }
@@ -240,7 +248,9 @@ export class Gateway {
   async #outcome(until: number, id: string, answer: unknown): Promise<ProvenReceipt | Uncertified> {
     const outcome = shaped(outcomeSchema, answer);
     if (!("receipt" in outcome)) return outcome;
-    return outcome.receipt === null ? this.#receipt(until, id) : this.#proven(id, outcome.receipt);
+    if (outcome.receipt !== null) return this.#proven(id, outcome.receipt);
+    this.#told(outcome.height ?? 0n);
+    return this.#receipt(until, id);
   }
 
   #ofAllAttempts<T extends ProvenReceipt | Told>(id: string, outcome: T | Uncertified): T | Uncertified {

@@ -22,8 +22,17 @@ export function isValidSignature(key: Buffer, message: Buffer, signature: Buffer
   return verify(null, message, createPublicKey({ key: jwk, format: "jwk" }), signature);
 }
 
+/** The check takes far longer than a signature's, and the same few keys sign everything. */
+const soundKeys = new Set<string>();
+const MAX_SOUND_KEYS = 1024;
+
 function hasPrimeOrder(key: Buffer): boolean {
+  const name = key.toString("hex");
+  if (soundKeys.has(name)) return true;
   if (!ed25519.utils.isValidPublicKey(key, false)) return false;
   const point = ed25519.Point.fromBytes(key);
-  return !point.is0() && point.isTorsionFree();
+  if (point.is0() || !point.isTorsionFree()) return false;
+  if (soundKeys.size >= MAX_SOUND_KEYS) soundKeys.clear();
+  soundKeys.add(name);
+  return true;
 }

@@ -206,6 +206,43 @@ test("the other gateway's 401 neither ends a call that is under way nor draws th
   assert.deepEqual(asked.slice(0, 3), ["a.invalid", "b.invalid", "a.invalid"]);
 });
 
+test("a receipt that did not come is fetched at its outcome's height or above", async (t) => {
+  const gateway = gatewaySaying(t, []);
+  const answers = [`[{"status": "applied", "height": 2, "receipt": null}]`, vector("valid/transfer.json")];
+  const fetched = t.mock.method(globalThis, "fetch", async (_: string) => new Response(answers.shift()));
+
+  await gateway.pay([transfer]);
+
+  assert.match(`${fetched.mock.calls[1]?.arguments[0]}`, /min_height=2&/);
+});
+
+test("the program goes on while many receipts are checked", async (t) => {
+  const many = Array.from({ length: 100 }, () => transfer);
+  const outcome = applied(vector("valid/transfer.json")).slice(1, -1);
+  const gateway = gatewaySaying(t, [`[${many.map(() => outcome).join()}]`]);
+  let seenHeight = 0n;
+  const watching = setInterval(() => {
+    seenHeight = gateway.height;
+  }, 1);
+
+  await gateway.pay(many).finally(() => clearInterval(watching));
+
+  assert.equal(seenHeight, 2n);
+});
+
+test("the other gateway's 401 does not hide that an attempt may have paid", async (t) => {
+  const gateway = gatewaySaying(t, [], { url: ["http://a.invalid", "http://b.invalid"] });
+  let failure: Error = new DOMException("frozen", "TimeoutError");
+  t.mock.method(globalThis, "fetch", async (url: string) => {
+    if (url.startsWith("http://a")) throw failure;
+    return new Response(`{"error": "unauthorized", "message": ""}`, { status: 401 });
+  });
+
+  await assert.rejects(gateway.send([transfer]), { name: "TimeoutError" });
+  failure = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
+  await assert.rejects(gateway.send([transfer]), { code: "unauthorized" });
+});
+
 test("a stale read is taken only if the other gateway has no better", async (t) => {
   const gateway = gatewaySaying(t, [], { url: ["http://a.invalid", "http://b.invalid"] });
   const asked: string[] = [];

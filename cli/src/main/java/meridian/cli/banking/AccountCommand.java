@@ -1,5 +1,8 @@
 package meridian.cli.banking;
 
+import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,16 +83,23 @@ public final class AccountCommand extends CommandGroup {
                 throw new CommandFailure("account numbers end at " + AccountId.MAX_NUMBER);
             }
         }
-        String lead = firsts.getFirst();
-        ObjectNode leading =
-                single ? sending.operation(kind) : sending.firstOperation(kind, Spellings.bankOf(lead), lead);
+        // Ids belong to banks, so each bank's first account has the command's.
+        var leads = new LinkedHashMap<String, Request>();
+        for (String first : firsts) {
+            String bank = Spellings.bankOf(first);
+            if (!leads.containsKey(bank))
+                leads.put(bank, request(first, single ? sending.operation(kind) : sending.firstOperation(kind, bank, first)));
+        }
+        var banksBegun = new HashSet<String>();
         sending.sendMany(
-                request(lead, leading),
+                List.copyOf(leads.values()),
                 firsts.stream()
                         .flatMap(first -> range(first, accounts.count))
-                        .skip(1)
-                        .map(account ->
-                                request(account, account.equals(lead) ? leading : sending.operation(kind, account))));
+                        .filter(account -> !banksBegun.add(Spellings.bankOf(account)))
+                        .map(account -> {
+                            Request lead = requireNonNull(leads.get(Spellings.bankOf(account)));
+                            return account.equals(lead.subject()) ? lead : request(account, sending.operation(kind, account));
+                        }));
     }
 
     private static Request request(String account, ObjectNode operation) {

@@ -152,25 +152,29 @@ final class Sending {
     }
 
     void send(Stream<Request> requests, Predicate<Answer> isSuccess) throws IOException, InterruptedException {
-        send(null, requests, 1, new Tally(isSuccess));
+        send(List.of(), requests, 1, new Tally(isSuccess));
     }
 
     /// The same with several requests under way, so that only each bank's operations keep their order.
     ///
-    /// @param first goes alone. If its id is cancelled or another operation's, the rest are not sent
-    void sendMany(Request first, Stream<Request> rest) throws IOException, InterruptedException {
-        send(first, rest, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
+    /// @param firsts go one at a time. If the id of one is cancelled or another operation's, the rest are not sent
+    void sendMany(List<Request> firsts, Stream<Request> rest) throws IOException, InterruptedException {
+        send(firsts, rest, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
     }
 
-    private void send(@Nullable Request first, Stream<Request> requests, int underWay, Tally tally)
+    private void send(List<Request> firsts, Stream<Request> requests, int underWay, Tally tally)
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         var progress = new Progress();
         var seriesByBank = new HashMap<String, Series>();
         try (var http = new ClusterHttp(cluster)) {
-            if (first != null) print(exchange(cluster, http, Parcel.in(new Series(), List.of(first))), tally);
-            boolean isCalledOff = tally.firstFailure != null && tally.firstFailure.status() != Status.DECLINED;
+            boolean isCalledOff = false;
+            for (int i = 0; i < firsts.size() && !isCalledOff; i++) {
+                Answered first = exchange(cluster, http, Parcel.in(new Series(), List.of(firsts.get(i))));
+                print(first, tally);
+                isCalledOff = first.answers.stream().anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED);
+            }
             (isCalledOff ? Stream.<Request>empty() : requests)
                     .gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
                     .flatMap(window -> byBank(window).stream())

@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.function.IntPredicate;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -312,10 +313,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         nodes.update(roster, certificates.epochs().current());
     }
 
-    private CompletableFuture<Long> toldElsewhere(long deadlineNanos) {
+    private CompletableFuture<IntPredicate> toldElsewhere(List<Untold.Place> places, long deadlineNanos) {
         return isStillWriter(deadlineNanos)
-                .thenCombine(
-                        guests.highestShown(deadlineNanos), (isWriter, shown) -> isWriter ? shown : Long.MAX_VALUE);
+                .thenCombine(guests.shownAmong(places, deadlineNanos), (isWriter, shown) -> at -> !isWriter || shown.get(at));
     }
 
     private CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {

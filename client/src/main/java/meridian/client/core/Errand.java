@@ -29,8 +29,8 @@ sealed interface Errand extends Writable {
             .with(2, Submitted.class, in -> new Submitted(in.u64(), in.list(Gateway.MAX_SUBMISSION, Run::read)))
             .with(3, Find.class, in -> new Find(in.u64(), in.u64(), readId(in), in.u64()))
             .with(4, Found.class, in -> new Found(in.u64(), in.optional(Errand::readLookup)))
-            .with(5, AskShown.class, in -> new AskShown(in.u64()))
-            .with(6, ShownThrough.class, in -> new ShownThrough(in.u64(), in.u64()))
+            .with(5, AskShown.class, in -> new AskShown(in.u64(), in.list(Gateway.MAX_SUBMISSION, Untold.Place::read)))
+            .with(6, WereShown.class, in -> new WereShown(in.u64(), BitSet.valueOf(in.bytes(Gateway.MAX_SUBMISSION))))
             .with(
                     7,
                     FindUsed.class,
@@ -145,18 +145,18 @@ sealed interface Errand extends Writable {
     }
 
     /// The writer's question: see [FirstAnswers].
-    record AskShown(long number) implements Errand {
+    record AskShown(long number, List<Untold.Place> places) implements Errand {
         @Override
         public void write(Writer out) {
-            out.u64(number);
+            out.u64(number).list(places);
         }
     }
 
-    /// The spare's reads have shown no outcome above this height.
-    record ShownThrough(long number, long height) implements Errand {
+    /// The positions of those that the spare has [Shown].
+    record WereShown(long number, BitSet positions) implements Errand {
         @Override
         public void write(Writer out) {
-            out.u64(number).u64(height);
+            out.u64(number).bytes(positions.toByteArray());
         }
     }
 

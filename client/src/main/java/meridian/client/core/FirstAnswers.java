@@ -3,7 +3,7 @@ package meridian.client.core;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.IntPredicate;
 import meridian.client.Basis;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
@@ -23,10 +23,14 @@ final class FirstAnswers {
         }
     }
 
+    interface Look {
+        /// Tells by its position whether another gateway may have given an outcome before this was called.
+        CompletableFuture<IntPredicate> at(List<Untold.Place> places, long deadlineNanos);
+    }
+
     private final Loop loop;
     private final Callers callers;
-    private LongFunction<CompletableFuture<Long>> toldElsewhere =
-            _ -> CompletableFuture.completedFuture(Long.MAX_VALUE);
+    private Look toldElsewhere = (_, _) -> CompletableFuture.completedFuture(_ -> true);
     private List<Due> gathered = new ArrayList<>();
     private long life;
 
@@ -35,9 +39,7 @@ final class FirstAnswers {
         this.callers = callers;
     }
 
-    /// @param look takes a deadline, and gives a height above which no other gateway had given an outcome when it was
-    ///     called
-    void lookWith(LongFunction<CompletableFuture<Long>> look) {
+    void lookWith(Look look) {
         toldElsewhere = look;
     }
 
@@ -70,11 +72,11 @@ final class FirstAnswers {
         long lifeBefore = life;
         long eraBefore = callers.untold().era();
         var _ = toldElsewhere
-                .apply(now + Math.clamp(leftNanos, SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS))
-                .whenComplete((height, _) -> {
+                .at(all.stream().map(due -> new Untold.Place(due.height, due.index)).toList(), now + Math.clamp(leftNanos, SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS))
+                .whenComplete((wasTold, _) -> {
                     if (life != lifeBefore) return;
-                    boolean isSure = height != null && callers.untold().era() == eraBefore;
-                    all.forEach(due -> due.tell(!isSure || due.height <= height));
+                    for (int i = 0; i < all.size(); i++)
+                        all.get(i).tell(wasTold == null || callers.untold().era() != eraBefore || wasTold.test(i));
                     all.stream().map(Due::submission).distinct().forEach(callers::update);
                 });
     }

@@ -105,10 +105,9 @@ final class Forwards {
                     replied(found);
                 }
                 case Errand.Used used -> replied(used);
-                case Errand.AskShown(long number) ->
-                    current.send(Errand.encode(
-                            new Errand.ShownThrough(number, callers.shown().highest())));
-                case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.ShownThrough _ -> {}
+                case Errand.AskShown(long number, var places) ->
+                    current.send(Errand.encode(new Errand.WereShown(number, callers.shown().among(places))));
+                case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
             }
         }
         sendMore();

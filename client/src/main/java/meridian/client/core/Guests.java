@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -31,6 +32,9 @@ final class Guests {
     private final Reads reads;
     private final Map<Long, Guest> bySpare = new HashMap<>();
 
+    /// The most that were there at once. A spare that has started again is a new guest, but never beside its old self.
+    private int knownSpares = 1;
+
     Guests(Environment environment, Tenure tenure, Fitness fitness, Reads reads) {
         this.environment = environment;
         this.loop = environment.loop();
@@ -49,11 +53,14 @@ final class Guests {
             bySpare.put(letter.spare(), guest);
         }
         guest.receive(carrier, letter);
+        long sinceNanos = guest.firstNanos;
+        long heardSince = bySpare.values().stream().filter(other -> other.firstNanos - sinceNanos <= 0 && other.heardNanos - sinceNanos >= 0).count();
+        knownSpares = Math.max(knownSpares, (int) heardSince);
     }
 
     void tick() {
         long now = loop.nanoTime();
-        if (bySpare.isEmpty()) tenure.writes().callers().untold().forgetIfTwinned();
+        if (bySpare.size() < knownSpares) tenure.writes().callers().untold().forgetIfTwinned();
         for (Guest guest : List.copyOf(bySpare.values())) {
             if (now - guest.heardNanos > GONE_NANOS) guest.close();
             else if (now - guest.heardNanos > ALONE_NANOS)
@@ -61,12 +68,17 @@ final class Guests {
         }
     }
 
-    /// The highest outcome that any spare's reads had shown when this was called. A spare that does not say so in
-    /// time may have shown any.
-    CompletableFuture<Long> highestShown(long deadlineNanos) {
-        var highest = CompletableFuture.completedFuture(0L);
-        for (Guest guest : bySpare.values()) highest = highest.thenCombine(guest.askShown(deadlineNanos), Math::max);
-        return highest;
+    /// The positions of those outcomes that some spare had shown when this was called. One that does not say so
+    /// in time may have shown all.
+    CompletableFuture<BitSet> shownAmong(List<Untold.Place> places, long deadlineNanos) {
+        var shown = CompletableFuture.completedFuture(new BitSet());
+        for (Guest guest : bySpare.values()) {
+            shown = shown.thenCombine(guest.askShown(places, deadlineNanos), (all, more) -> {
+                all.or(more);
+                return all;
+            });
+        }
+        return shown;
     }
 
     void lifeEnded() {
@@ -81,12 +93,13 @@ final class Guests {
         final Line line = new Line(loop, this::carry);
         final Set<Submission> waiting = new LinkedHashSet<>();
         final Set<Peer.Node> repliedThrough = new HashSet<>();
-        final Map<Long, CompletableFuture<Long>> questions = new HashMap<>();
+        final Map<Long, CompletableFuture<BitSet>> questions = new HashMap<>();
         long nextQuestion;
         Peer.Node route;
         long serial;
         long probed;
-        long heardNanos = loop.nanoTime();
+        final long firstNanos = loop.nanoTime();
+        long heardNanos = firstNanos;
         ClientMessage.@Nullable Relay reply;
         boolean isClosed;
 
@@ -135,24 +148,25 @@ final class Guests {
                     var _ = reads.usedAmong(find.ids(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
                             .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
                 }
-                case Errand.ShownThrough(long question, long height) -> shown(question, height);
+                case Errand.WereShown(long question, var positions) -> shown(question, positions);
                 case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _ -> {}
             }
         }
 
-        CompletableFuture<Long> askShown(long deadlineNanos) {
-            if (!line.hasRoom()) return CompletableFuture.completedFuture(Long.MAX_VALUE);
+        CompletableFuture<BitSet> askShown(List<Untold.Place> places, long deadlineNanos) {
             long question = nextQuestion++;
-            var height = new CompletableFuture<Long>();
-            questions.put(question, height);
-            loop.after(deadlineNanos - loop.nanoTime(), () -> shown(question, Long.MAX_VALUE));
-            answer(new Errand.AskShown(question));
-            return height;
+            var positions = new CompletableFuture<BitSet>();
+            questions.put(question, positions);
+            var all = new BitSet();
+            all.set(0, places.size());
+            loop.after(deadlineNanos - loop.nanoTime(), () -> shown(question, all));
+            if (line.hasRoom() && places.size() <= Gateway.MAX_SUBMISSION) answer(new Errand.AskShown(question, places));
+            return positions;
         }
 
-        private void shown(long question, long height) {
-            CompletableFuture<Long> asked = questions.remove(question);
-            if (asked != null) asked.complete(height);
+        private void shown(long question, BitSet positions) {
+            CompletableFuture<BitSet> asked = questions.remove(question);
+            if (asked != null) asked.complete(positions);
         }
 
         private void submit(Errand.Submit errand) {

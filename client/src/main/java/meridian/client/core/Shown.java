@@ -1,8 +1,11 @@
 package meridian.client.core;
 
+import java.util.List;
+import java.util.BitSet;
 import java.util.TreeSet;
 
-/// The outcomes that this gateway's reads have shown. A resend must not be told that one of them is new. It errs
+/// The outcomes that this gateway's reads have shown, or that it has given while it did not write.
+/// A resend must not be told that one of them is new. It errs
 /// towards having shown more.
 final class Shown {
     private static final int MAX_PLACES = 65_536;
@@ -25,7 +28,10 @@ final class Shown {
         return height <= throughHeight || places.contains(new Untold.Place(height, index));
     }
 
-    long highest() {
-        return places.isEmpty() ? throughHeight : places.last().height();
+    /// By their positions in the list.
+    BitSet among(List<Untold.Place> asked) {
+        var shown = new BitSet();
+        for (int i = 0; i < asked.size(); i++) shown.set(i, has(asked.get(i).height(), asked.get(i).index()));
+        return shown;
     }
 }

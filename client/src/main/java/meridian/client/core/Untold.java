@@ -1,5 +1,8 @@
 package meridian.client.core;
 
+import meridian.protocol.wire.Writer;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Reader;
 import java.util.BitSet;
 import java.util.TreeMap;
 
@@ -11,7 +14,16 @@ import java.util.TreeMap;
 final class Untold {
     private static final int MAX_BATCHES = 16_384;
 
-    record Place(long height, int index) implements Comparable<Place> {
+    record Place(long height, int index) implements Comparable<Place>, Writable {
+        static Place read(Reader in) {
+            return new Place(in.u64(), in.u32());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(height).u32(index);
+        }
+
         @Override
         public int compareTo(Place other) {
             return height != other.height ? Long.compare(height, other.height) : Integer.compare(index, other.index);

@@ -142,7 +142,15 @@ final class Writes {
     /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
     void answerWithoutWriter(Submission submission) {
         lookUp(submission, Denial.unknown(Reasons.NO_QUORUM, false));
+        noteShown(submission);
         callers.leavePending(submission, Reasons.NOT_THE_WRITER);
+    }
+
+    /// The writer has not seen these answers.
+    private void noteShown(Submission submission) {
+        for (int i = 0; i < submission.size(); i++) {
+            if (submission.isAnswered(i) && submission.status(i).isCertified()) callers.shown().add(submission.height(i), submission.index(i));
+        }
     }
 
     /// Whether its index has hung for so long that this gateway cannot pay, and should let another take over.
@@ -155,6 +163,7 @@ final class Writes {
         if (!tenure.mayAnswerFromIndex()) return;
         try {
             Admission.replay(environment.store(), tenure.outbox(), callers, submission);
+            noteShown(submission);
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);
         }

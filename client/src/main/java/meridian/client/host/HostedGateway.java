@@ -1,5 +1,6 @@
 package meridian.client.host;
 
+import meridian.client.UnavailableException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -115,6 +116,7 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     /// Completes when it has first become the bank's writer, or has found another that is, and has proven a roster.
+    /// It fails if the gateway stops or is closed before that.
     public CompletableFuture<Void> opened() {
         return opened.copy();
     }
@@ -155,6 +157,7 @@ public final class HostedGateway implements AutoCloseable {
     public synchronized void close() {
         if (closed) return;
         closed = true;
+        opened.completeExceptionally(new UnavailableException("the gateway was closed"));
         network.close();
         loop.close();
         gateway.stop();

@@ -135,9 +135,9 @@ public final class Banks {
             this.floor = floor;
         }
 
-        public void found(AccountId account, Optional<AccountState> state, long height) {
+        public void found(AccountId account, Optional<AccountState> state, long height, boolean isEarly) {
             if (!isPromised(bank)) return;
-            heldAt(height, checker.early().height());
+            heldAt(height, isEarly ? checker.early().height() : 0);
             Optional<AccountState> truth = checker.chain().accountAt(account, height);
             READS_NEVER_GO_BACK.require(
                     truth.equals(state),

@@ -96,6 +96,18 @@ class HeldIdsTest {
     }
 
     @Test
+    void cancelSpeaksForAccountsAtEachOfTheirBanks() throws Exception {
+        UUID id = randomUUID();
+        cluster.run("account open B01-910 B02-910 B02-911 --id", id).succeeded();
+        cluster.run("cancel B02", id).failedWith("too late");
+
+        UUID stopped = randomUUID();
+        cluster.run("cancel B02", stopped).succeeded();
+        cluster.run("account open B01-920 B02-920 B02-921 --id", stopped).failedWith("cancelled");
+        assertEquals(404, cluster.get("B02", "/v1/accounts/B02-921").code());
+    }
+
+    @Test
     void aFileIsNotPaidAgainOrMisreportedWhateverBecomesOfTheDirectory(@TempDir Path dir) throws Exception {
         String twin = transaction(randomUUID(), "B01-5", "B02-5", "1")
                 .replaceAll("<UETR>.*</UETR>", "")

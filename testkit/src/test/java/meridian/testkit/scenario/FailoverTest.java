@@ -157,7 +157,7 @@ class FailoverTest {
     }
 
     @Test
-    void anOutageMakesBothRefuseAndNeitherTakeOver() {
+    void anOutageMakesBothTurnWritesAwayAndNeitherTakeOver() {
         List<SimNode> down = consortium.voters().subList(0, 2);
         down.forEach(SimNode::pause);
         var early = spare.submit(transfer(1), null, ofSeconds(10));

@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import meridian.testkit.KnownBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -44,8 +45,45 @@ class FirstAnswersTest {
     void aLookupOfAnotherIdLeavesTheOutcomeNew() {
         Operation late = paidAfterItsTimeout();
         await(writer.lookup(paidAfterItsTimeout().id(), 0));
-
         assertFalse(resend(writer, late).replayed());
+
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(2));
+        late = paidAfterItsTimeout();
+        await(spare.lookup(paidAfterItsTimeout().id(), 0));
+        assertFalse(resend(writer, late).replayed(), "at the spare");
+    }
+
+    @Test
+    void nothingIsNewWhileOneOfTwoSparesHasLongBeenSilent() {
+        var _ = bank.addSpare();
+        SimGateway silent = cutOffFromTheWriter();
+
+        requireReplayAfterALookupAt(silent);
+    }
+
+    @Test
+    @KnownBug("was called new after a lookup")
+    void nothingIsNewAtAWriterThatHasStartedSinceItsSpareFellSilent() {
+        SimGateway silent = cutOffFromTheWriter();
+        writer.restart();
+        consortium.runFor(ofSeconds(5));
+
+        requireReplayAfterALookupAt(silent);
+    }
+
+    private SimGateway cutOffFromTheWriter() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(2));
+        consortium.network().drop(sent -> sent.isFrom(spare) && sent.carries(ClientMessage.Relay.class));
+        consortium.runFor(ofSeconds(11));
+        return spare;
+    }
+
+    private void requireReplayAfterALookupAt(SimGateway spare) {
+        Operation late = paidAfterItsTimeout();
+        await(spare.lookup(late.id(), 0));
+        assertTrue(resend(writer, late).replayed());
     }
 
     @Test

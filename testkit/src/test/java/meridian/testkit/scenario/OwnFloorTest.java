@@ -109,6 +109,12 @@ class OwnFloorTest {
     }
 
     @Test
+    @KnownBug("nothing was proven")
+    void aSpareProvesABalanceAtAnEarlyAnswersHeightWithoutAQuorum() {
+        requireProven(spare.balance(alice.id(), answerEarlyAndLoseTheCommits(), true));
+    }
+
+    @Test
     void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
         consortium.nodes().stream()
                 .filter(node -> !consortium.members().contains(node))
