@@ -1,12 +1,13 @@
 package meridian.cli.banking;
 
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
+
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -88,7 +89,9 @@ public final class AccountCommand extends CommandGroup {
         for (String first : firsts) {
             String bank = Spellings.bankOf(first);
             if (!leads.containsKey(bank))
-                leads.put(bank, request(first, single ? sending.operation(kind) : sending.firstOperation(kind, bank, first)));
+                leads.put(
+                        bank,
+                        request(first, single ? sending.operation(kind) : sending.firstOperation(kind, bank, first)));
         }
         var banksBegun = new HashSet<String>();
         sending.sendMany(
@@ -98,7 +101,9 @@ public final class AccountCommand extends CommandGroup {
                         .filter(account -> !banksBegun.add(Spellings.bankOf(account)))
                         .map(account -> {
                             Request lead = requireNonNull(leads.get(Spellings.bankOf(account)));
-                            return account.equals(lead.subject()) ? lead : request(account, sending.operation(kind, account));
+                            return account.equals(lead.subject())
+                                    ? lead
+                                    : request(account, sending.operation(kind, account));
                         }));
     }
 

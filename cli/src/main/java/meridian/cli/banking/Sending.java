@@ -173,7 +173,8 @@ final class Sending {
             for (int i = 0; i < firsts.size() && !isCalledOff; i++) {
                 Answered first = exchange(cluster, http, Parcel.in(new Series(), List.of(firsts.get(i))));
                 print(first, tally);
-                isCalledOff = first.answers.stream().anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED);
+                isCalledOff = first.answers.stream()
+                        .anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED);
             }
             (isCalledOff ? Stream.<Request>empty() : requests)
                     .gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))

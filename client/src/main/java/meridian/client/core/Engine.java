@@ -1,11 +1,11 @@
 package meridian.client.core;
 
-import java.util.function.IntPredicate;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
@@ -315,7 +315,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private CompletableFuture<IntPredicate> toldElsewhere(List<Untold.Place> places, long deadlineNanos) {
         return isStillWriter(deadlineNanos)
-                .thenCombine(guests.shownAmong(places, deadlineNanos), (isWriter, shown) -> at -> !isWriter || shown.get(at));
+                .thenCombine(
+                        guests.shownAmong(places, deadlineNanos),
+                        (isWriter, shown) -> at -> !isWriter || shown.get(at));
     }
 
     private CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {

@@ -72,7 +72,11 @@ final class FirstAnswers {
         long lifeBefore = life;
         long eraBefore = callers.untold().era();
         var _ = toldElsewhere
-                .at(all.stream().map(due -> new Untold.Place(due.height, due.index)).toList(), now + Math.clamp(leftNanos, SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS))
+                .at(
+                        all.stream()
+                                .map(due -> new Untold.Place(due.height, due.index))
+                                .toList(),
+                        now + Math.clamp(leftNanos, SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS))
                 .whenComplete((wasTold, _) -> {
                     if (life != lifeBefore) return;
                     for (int i = 0; i < all.size(); i++)

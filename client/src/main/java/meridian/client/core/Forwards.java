@@ -106,7 +106,8 @@ final class Forwards {
                 }
                 case Errand.Used used -> replied(used);
                 case Errand.AskShown(long number, var places) ->
-                    current.send(Errand.encode(new Errand.WereShown(number, callers.shown().among(places))));
+                    current.send(Errand.encode(
+                            new Errand.WereShown(number, callers.shown().among(places))));
                 case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
             }
         }

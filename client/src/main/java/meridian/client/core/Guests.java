@@ -54,7 +54,9 @@ final class Guests {
         }
         guest.receive(carrier, letter);
         long sinceNanos = guest.firstNanos;
-        long heardSince = bySpare.values().stream().filter(other -> other.firstNanos - sinceNanos <= 0 && other.heardNanos - sinceNanos >= 0).count();
+        long heardSince = bySpare.values().stream()
+                .filter(other -> other.firstNanos - sinceNanos <= 0 && other.heardNanos - sinceNanos >= 0)
+                .count();
         knownSpares = Math.max(knownSpares, (int) heardSince);
     }
 
@@ -160,7 +162,8 @@ final class Guests {
             var all = new BitSet();
             all.set(0, places.size());
             loop.after(deadlineNanos - loop.nanoTime(), () -> shown(question, all));
-            if (line.hasRoom() && places.size() <= Gateway.MAX_SUBMISSION) answer(new Errand.AskShown(question, places));
+            if (line.hasRoom() && places.size() <= Gateway.MAX_SUBMISSION)
+                answer(new Errand.AskShown(question, places));
             return positions;
         }
 

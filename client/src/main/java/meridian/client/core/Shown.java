@@ -1,7 +1,7 @@
 package meridian.client.core;
 
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import java.util.TreeSet;
 
 /// The outcomes that this gateway's reads have shown, or that it has given while it did not write.
@@ -31,7 +31,8 @@ final class Shown {
     /// By their positions in the list.
     BitSet among(List<Untold.Place> asked) {
         var shown = new BitSet();
-        for (int i = 0; i < asked.size(); i++) shown.set(i, has(asked.get(i).height(), asked.get(i).index()));
+        for (int i = 0; i < asked.size(); i++)
+            shown.set(i, has(asked.get(i).height(), asked.get(i).index()));
         return shown;
     }
 }

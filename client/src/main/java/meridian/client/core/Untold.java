@@ -1,10 +1,10 @@
 package meridian.client.core;
 
-import meridian.protocol.wire.Writer;
-import meridian.protocol.wire.Writable;
-import meridian.protocol.wire.Reader;
 import java.util.BitSet;
 import java.util.TreeMap;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 
 /// The certified outcomes that no caller has been told, because theirs had timed out. The next write that names one is
 /// told it as no replay. Only the gateway that signed a batch ever holds these, so no outcome is told so twice.

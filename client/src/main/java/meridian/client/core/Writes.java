@@ -149,7 +149,8 @@ final class Writes {
     /// The writer has not seen these answers.
     private void noteShown(Submission submission) {
         for (int i = 0; i < submission.size(); i++) {
-            if (submission.isAnswered(i) && submission.status(i).isCertified()) callers.shown().add(submission.height(i), submission.index(i));
+            if (submission.isAnswered(i) && submission.status(i).isCertified())
+                callers.shown().add(submission.height(i), submission.index(i));
         }
     }
 

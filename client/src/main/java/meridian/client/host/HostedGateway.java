@@ -1,6 +1,5 @@
 package meridian.client.host;
 
-import meridian.client.UnavailableException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import meridian.client.GatewayState;
+import meridian.client.UnavailableException;
 import meridian.client.core.Environment;
 import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;

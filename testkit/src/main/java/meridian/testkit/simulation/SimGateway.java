@@ -148,7 +148,7 @@ public final class SimGateway extends Host {
         return read(
                 minHeight, ownFloor, gateway -> gateway.balance(account, minHeight, CALL_TIMEOUT), (read, proof) -> {
                     proof.verify(world.founding().genesis, world.founding().scheme);
-                    read.found(account, proof.state(), proof.height());
+                    read.found(account, proof.state(), proof.height(), proof.early() != null);
                 });
     }
 

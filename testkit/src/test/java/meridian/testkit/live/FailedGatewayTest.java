@@ -1,11 +1,5 @@
 package meridian.testkit.live;
 
-import meridian.client.host.HostedGateway;
-import meridian.client.host.GatewayConfig;
-import meridian.client.host.GatewayHost;
-import meridian.protocol.crypto.Signer;
-import meridian.protocol.crypto.Ed25519;
-import meridian.client.ClientSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,6 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executors;
+import meridian.client.ClientSettings;
+import meridian.client.host.GatewayConfig;
+import meridian.client.host.GatewayHost;
+import meridian.client.host.HostedGateway;
+import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.Signer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,16 +53,17 @@ class FailedGatewayTest {
             cluster.run("gateway add-spare B01 --port", portOfWriter(cluster) + 2)
                     .succeeded();
             try {
-            cluster.kill("gateway-1");
-            String pay = "pay B01-1 B02-1 1.00 --id " + UUID.randomUUID();
-            eventually("the spare pays", () -> cluster.run(pay).exitCode() == 0);
+                cluster.kill("gateway-1");
+                String pay = "pay B01-1 B02-1 1.00 --id " + UUID.randomUUID();
+                eventually("the spare pays", () -> cluster.run(pay).exitCode() == 0);
 
-            assertTrue(cluster.run("gateway backup B01", dir.resolve("copy"))
-                    .succeeded()
-                    .contains(" ids, through"));
+                assertTrue(cluster.run("gateway backup B01", dir.resolve("copy"))
+                        .succeeded()
+                        .contains(" ids, through"));
             } finally {
- // Closing stops only the processes that it began with.
- cluster.run("down"); }
+                // Closing stops only the processes that it began with.
+                cluster.run("down");
+            }
         }
     }
 
@@ -71,7 +72,8 @@ class FailedGatewayTest {
         try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"));
                 var host = new GatewayHost()) {
             Signer unlisted = Ed25519.SCHEME.signer(new byte[32]);
-            HostedGateway gateway = host.open(new GatewayConfig(cluster.files().genesis(), 0, unlisted, unlisted, dir.resolve("data"), ClientSettings.DEFAULT));
+            HostedGateway gateway = host.open(new GatewayConfig(
+                    cluster.files().genesis(), 0, unlisted, unlisted, dir.resolve("data"), ClientSettings.DEFAULT));
             var opened = gateway.opened();
 
             gateway.close();

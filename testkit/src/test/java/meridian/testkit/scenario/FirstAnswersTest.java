@@ -1,6 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.KnownBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +15,7 @@ import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.vote.Commit;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Placement;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
