@@ -204,7 +204,7 @@ class Consortium:
         consent = ["--void-lost-blocks"] if may_void or after_a_fork else []
         parties[0].run("restart", "plan", *consent, "--out", plan, *reports.glob("*.report.json"))
         for bank in parties * 3:
-            bank.run("restart", "sign", *consent, plan)
+            bank.run("restart", "sign", *consent, *(["--members-gone"] if after_a_fork else []), plan)
         at_once(lambda bank: bank.run("restart", "finish", plan), parties)
         return reports
 

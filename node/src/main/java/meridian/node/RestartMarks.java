@@ -33,12 +33,17 @@ public record RestartMarks(NodeSettings node) {
         return prefixes().stream().flatMap(RestartMarks::epochsAfter).distinct().toList();
     }
 
+    /// The epochs of the approvals that a bank's own folder records.
+    public static Stream<Long> approvedIn(Path bankFolder) {
+        return epochsAfter(bankFolder.resolve(APPROVED));
+    }
+
     /// The epoch for the node's [Abstention].
     long newest() {
         Path banks = node.genesis().resolveSibling("banks");
         boolean isPending = Files.exists(node.genesis().resolveSibling(RosterFile.RESTART_PENDING));
         Stream<Long> approved = isPending && Files.isDirectory(banks)
-                ? entriesOf(banks).filter(Files::isDirectory).flatMap(bank -> epochsAfter(bank.resolve(APPROVED)))
+                ? entriesOf(banks).filter(Files::isDirectory).flatMap(RestartMarks::approvedIn)
                 : Stream.empty();
         return Stream.concat(all().stream(), approved).max(Long::compare).orElse(Abstention.NONE);
     }

@@ -64,6 +64,15 @@ final class Losses {
         }
     }
 
+    /// For a bank whose present report the plan lacks.
+    void requireProved(Report own, Plan plan) {
+        long proved = plan.banks().certificate().statement().height();
+        if (own.highestSeen().orElse(Long.MAX_VALUE) > proved && !accepted) {
+            throw new CommandFailure("the plan leaves out the report of " + own.bank()
+                    + ", which may hold a certificate above height " + proved + ADVICE);
+        }
+    }
+
     /// A gateway stores only some of the certificates that it sees. A bank with no ledger to replay on must still
     /// keep those that it has presented itself.
     void requireReached(OwnBank bank, Plan plan) {

@@ -5,12 +5,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.OwnBank;
+import meridian.node.NodeSettings;
+import meridian.node.ReplacedKeys;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
 import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,6 +56,18 @@ final class Party {
     /// Two commands at once could each promise what the other forbids.
     FolderLock lockPromises() throws IOException {
         return FolderLock.acquire(allBanks().getFirst().folder());
+    }
+
+    /// The banks whose governance key in this roster a node of this folder has seen replaced.
+    Set<String> banksWithReplacedKeys(Roster roster) throws IOException {
+        Cluster cluster = dir.open();
+        var nodes = cluster.nodes().stream()
+                .map(entry -> NodeSettings.read(cluster.settingsOf(entry)))
+                .toList();
+        return roster.banks().stream()
+                .filter(bank -> nodes.stream().anyMatch(own -> ReplacedKeys.includes(own, bank.governanceKey())))
+                .map(Bank::name)
+                .collect(Collectors.toSet());
     }
 
     EpochChain founding() throws IOException {

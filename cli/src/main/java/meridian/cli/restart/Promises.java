@@ -17,6 +17,7 @@ import meridian.node.NodeSettings;
 import meridian.node.RestartMarks;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Roster;
@@ -84,7 +85,8 @@ record Promises(OwnBank bank) {
     CallOff.Refusal refuse(Plan plan, Ballot ballot) throws IOException {
         try {
             MalformedException.require(
-                    !Files.exists(approvalFile(plan.order().epoch())), "it has approved a restart of that epoch");
+                    RestartMarks.approvedIn(bank.folder()).noneMatch(epoch -> epoch >= ballot.ceremony()),
+                    "it has approved a restart, and cannot take that back");
             Voter voter = voter().in(ballot.ceremony()).refuse(ballot.number());
             var callOff = new CallOff(voter.ceremony(), voter.refused());
             Approval word = bank.approve(callOff);
@@ -101,20 +103,40 @@ record Promises(OwnBank bank) {
         Voter voter = voter();
         Ballot last = voter.last();
         if (last != null) {
-            Roster banks = requireNonNull(kept().banks());
-            var valid = refusals.stream()
-                    .filter(each -> !Approvals.valid(List.of(each.approval()), each.callOff(), banks, bank.domain())
-                            .isEmpty())
-                    .toList();
-            try {
-                CallOff.requireFinal(last, valid, banks, bank.domain());
-            } catch (MalformedException e) {
-                throw new CommandFailure(bank.name() + " has signed, and " + e.getMessage(), e);
-            }
+            requireCalledOff(last, refusals, requireNonNull(kept().banks()));
             keep(voter.calledOff(), null);
         }
         DurableFiles.delete(lockedFile());
         remark(voter.ceremony(), Abstention.NONE);
+    }
+
+    /// The same for an approval by 1.0.0 or 2.0.0, if the bank gave one to this plan. Call it after [#callOff]. No
+    /// refuser has approved in that ceremony, and none will unless the plan is chosen in a later ballot.
+    boolean callOffEarlierRelease(Plan plan, EpochChain founding, List<CallOff.Refusal> refusals)
+            throws IOException, InterruptedException {
+        Path file = approvalFile(plan.order().epoch());
+        if (!Files.exists(file)) return false;
+        requireNoOtherApproval(plan.order());
+        Roster banks = plan.banks().verified(founding.extend(plan.handovers()));
+        requireCalledOff(plan.ballot(1, founding), refusals, banks);
+        try (var stopped = new StoppedNodes(bank.cluster())) {
+            // Any node of the folder may have read the file.
+            for (Entry node : bank.cluster().nodes()) stopped.stop(node);
+            DurableFiles.delete(file);
+        }
+        return true;
+    }
+
+    private void requireCalledOff(Ballot ballot, List<CallOff.Refusal> refusals, Roster banks) {
+        var valid = refusals.stream()
+                .filter(each -> !Approvals.valid(List.of(each.approval()), each.callOff(), banks, bank.domain())
+                        .isEmpty())
+                .toList();
+        try {
+            CallOff.requireFinal(ballot, valid, banks, bank.domain());
+        } catch (MalformedException e) {
+            throw new CommandFailure(bank.name() + " has signed, and " + e.getMessage(), e);
+        }
     }
 
     /// This plan's restart is finished. A running node comes in by itself once it hears of that.

@@ -32,6 +32,7 @@ import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Plan;
@@ -155,6 +156,11 @@ public final class RestartCommand extends CommandGroup {
     void sign(
             @Mixin Party party,
             @Mixin Losses losses,
+            @Option(
+                            names = "--members-gone",
+                            description =
+                                    "Go on although the old committee could certify more if absent members came back. All of that is void.")
+                    boolean membersGone,
             @Parameters(
                             paramLabel = "PLAN",
                             arity = "1..*",
@@ -163,7 +169,11 @@ public final class RestartCommand extends CommandGroup {
             throws IOException, InterruptedException {
         var copies = files.stream().map(party.files()::readPlan).toList();
         Reports reports = copies.getFirst().plan().check(party.founding());
-        var rounds = new Rounds(copies, party.founding(), losses.accepted);
+        var rounds = new Rounds(
+                copies,
+                party.founding(),
+                new Rounds.Waivers(losses.accepted, membersGone),
+                party.banksWithReplacedKeys(copies.getFirst().plan().banks().roster()));
         List<OwnBank> banks = party.banks();
         try (var _ = party.lockPromises()) {
             Withdrawal.requireHeld(party.dir.open());
@@ -243,6 +253,12 @@ public final class RestartCommand extends CommandGroup {
     @Command(description = "Call the ceremony off at your bank once the ledger runs without it, and start everything.")
     void cancel(
             @Mixin Party party,
+            @Option(
+                            names = "--signed",
+                            paramLabel = "PLAN",
+                            description = "The plan that your bank signed under release 1.0.0 or 2.0.0, if any.")
+                    @Nullable
+                    Path signed,
             @Parameters(paramLabel = "REFUSAL", description = "If you have signed a plan: the other banks' refusals.")
                     @Nullable
                     List<Path> files)
@@ -257,10 +273,12 @@ public final class RestartCommand extends CommandGroup {
                 var promises = new Promises(bank);
                 hadSigned |= promises.voter().last() != null;
                 promises.callOff(refusals);
+                if (signed != null)
+                    hadSigned |= promises.callOffEarlierRelease(party.files().readPlan(signed).plan(), party.founding(), refusals);
             }
             if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
                 String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
-                if (!hadSigned) throw new CommandFailure(stalled + "; see 'meridian status'");
+                if (!hadSigned) throw new CommandFailure(stalled + "; see 'meridian status'. A bank that signed under an earlier release needs --signed");
                 Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
                 return;
             }
@@ -303,7 +321,7 @@ public final class RestartCommand extends CommandGroup {
         if ((voter.ceremony() > ceremony && voter.last() != null)
                 || (reported != null
                         && reported.statement().epoch() > plan.last().epoch()))
-            throw new CommandFailure("this plan ends an earlier epoch than " + bank.name() + " has since reported on");
+            throw new CommandFailure("this plan ends an earlier epoch than " + bank.name() + " has since reported on. If that was the old committee's, report with --abandon-branch");
     }
 
     /// The bank's other nodes fetch the restart like any block.
@@ -318,8 +336,15 @@ public final class RestartCommand extends CommandGroup {
                     node.name() + " has left epoch " + plan.last().epoch()
                             + " without this restart, so the old committee has gone on, or another restart was finished");
         }
+        boolean isBehind = node.isBehind(plan);
         var rehearsal = node.rehearse();
-        rehearsal.confirm(plan, reports);
+        try {
+            rehearsal.confirm(plan, reports);
+        } catch (MalformedException e) {
+            if (!isBehind) throw e;
+            Terminal.note(node.name() + " is behind the plan, and will fetch the restart from a bank that has finished");
+            return;
+        }
         rehearsal.install(handovers);
     }
 

@@ -2,6 +2,8 @@ package meridian.cli.restart;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
@@ -12,11 +14,13 @@ import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Plan;
+import meridian.replica.restart.Report;
 import meridian.replica.restart.Voter;
 
 /// The valid signatures of one ballot, to which banks add theirs. They accept the plan, then confirm it, then approve
@@ -28,10 +32,17 @@ final class Rounds {
         APPROVE
     }
 
+    /// What a bank confirms a plan in spite of.
+    ///
+    /// @param absentBanks that some have not accepted it, and so may hold certificates above it
+    /// @param oldCommittee that the old committee may go on
+    record Waivers(boolean absentBanks, boolean oldCommittee) {}
+
     private final Plan plan;
     private final Roster roster;
     private final Ballot ballot;
-    private final boolean mayVoid;
+    private final Waivers waivers;
+    private final Set<String> robbed;
     private final long carried;
     private final List<Approval> carriedBy;
     private List<Approval> accepted;
@@ -39,11 +50,12 @@ final class Rounds {
     private List<Approval> approvals;
 
     /// @param copies the first says which ballot it is. Its plan must have passed [Plan#check]
-    /// @param mayVoid whether to confirm a plan although the old committee may go on
-    Rounds(List<PlanFile> copies, EpochChain founding, boolean mayVoid) {
+    /// @param robbed the banks whose keys in the plan's roster are known to be replaced, and so count for nothing
+    Rounds(List<PlanFile> copies, EpochChain founding, Waivers waivers, Set<String> robbed) {
         Votes first = copies.getFirst().votes();
         SigningDomain domain = founding.domain();
-        this.mayVoid = mayVoid;
+        this.waivers = waivers;
+        this.robbed = robbed;
         plan = copies.getFirst().plan();
         roster = plan.banks().roster();
         ballot = plan.ballot(first.number(), founding);
@@ -51,14 +63,22 @@ final class Rounds {
         confirmed = pooled(copies, copy -> copy.votes().confirmed(), ballot.confirmation(), domain);
         approvals = pooled(copies, PlanFile::approvals, plan.order(), domain);
         carried = first.carried();
-        carriedBy = first.carriedBy();
+        carriedBy = trusted(first.carriedBy().stream());
+        for (Report.Signed signed : plan.reports()) {
+            String bank = signed.report().bank();
+            if (robbed.contains(bank))
+                throw new CommandFailure("the report of " + bank + " is signed with a key that has been replaced");
+        }
         if (carried != 0) Approval.requireConsortium(ballot.numbered(carried).acceptance(), carriedBy, roster, domain);
     }
 
     private List<Approval> pooled(
             List<PlanFile> copies, Function<PlanFile, List<Approval>> part, Signable subject, SigningDomain domain) {
-        var all = copies.stream().map(part).flatMap(List::stream).distinct().toList();
-        return Approvals.valid(all, subject, roster, domain);
+        return Approvals.valid(trusted(copies.stream().map(part).flatMap(List::stream)), subject, roster, domain);
+    }
+
+    private List<Approval> trusted(Stream<Approval> all) {
+        return all.filter(each -> !robbed.contains(each.bank())).distinct().toList();
     }
 
     Plan plan() {
@@ -111,7 +131,7 @@ final class Rounds {
     private Step nextStep() {
         if (!isEnough(accepted)) return Step.ACCEPT;
         if (isEnough(confirmed)) return Step.APPROVE;
-        return mayVoid || atLarge().isEmpty() ? Step.CONFIRM : Step.ACCEPT;
+        return obstacle().isEmpty() ? Step.CONFIRM : Step.ACCEPT;
     }
 
     private Voter after(Step step, OwnBank bank) {
@@ -135,16 +155,26 @@ final class Rounds {
                 + confirmed.size() + " and approved by " + approvals.size() + ", of the " + Approval.needed(roster)
                 + " needed. ";
         if (isEnough(approvals)) return counts + "Next: every bank runs 'meridian restart finish'";
-        if (isEnough(accepted) && nextStep() == Step.ACCEPT) {
-            return counts + "The old committee could go on with " + String.join(", ", atLarge())
-                    + ", and all that it certified would be void. Next: their banks sign, or all add"
-                    + " --void-lost-blocks";
-        }
+        if (isEnough(accepted) && nextStep() == Step.ACCEPT) return counts + obstacle().orElseThrow();
         return counts + "Next: the other banks sign this file, and then you sign it again";
     }
 
-    private List<String> atLarge() {
-        return Doubt.atLarge(plan, accepted.stream().map(Approval::bank).toList());
+    /// Why an accepted plan is not to be confirmed yet. A bank's report may be one that it has since cancelled, so
+    /// only its acceptance shows that the plan covers its books and that its gateways are held.
+    private Optional<String> obstacle() {
+        List<String> signers = accepted.stream().map(Approval::bank).toList();
+        List<String> absent = roster.banks().stream()
+                .map(Bank::name)
+                .filter(bank -> !signers.contains(bank))
+                .toList();
+        if (!absent.isEmpty() && !waivers.absentBanks()) {
+            return Optional.of("Next: " + String.join(", ", absent) + " must sign too. To go on without them, all"
+                    + " add --void-lost-blocks, and any certificate of theirs above the plan is void");
+        }
+        List<String> atLarge = Doubt.atLarge(plan, signers);
+        if (atLarge.isEmpty() || waivers.oldCommittee()) return Optional.empty();
+        return Optional.of("The old committee could go on with " + String.join(", ", atLarge)
+                + ", and all that it certified would be void. Next: their banks sign, or all add --members-gone");
     }
 
     private boolean isEnough(List<Approval> round) {

@@ -8,6 +8,7 @@ import meridian.cli.consortium.OwnBank;
 import meridian.protocol.act.Act;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
@@ -19,23 +20,17 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
         Plan plan = rounds.plan();
         for (OwnBank bank : banks) {
             Report.Signed own = Withdrawal.reportOf(bank);
+            if (plan.reports().stream().anyMatch(report -> report.signature().equals(own.signature()))) continue;
             // Others may be locked on a plan that was accepted, and need this bank to finish it.
-            if (!rounds.wasAccepted()
-                    && plan.reports().stream()
-                            .noneMatch(report -> report.signature().equals(own.signature())))
-                throw new CommandFailure("the plan leaves out the report of " + bank.name());
+            if (!rounds.wasAccepted()) throw new CommandFailure("the plan leaves out the report of " + bank.name());
+            losses.requireProved(own.report(), plan);
         }
         losses.review(plan);
         for (OwnBank bank : banks) losses.requireReached(bank, plan);
         try (var stopped = new StoppedNodes(party.dir.open())) {
             StoppedNode best = party.stopBestNode().map(stopped::hold).orElse(null);
-            if (best == null) {
-                requireVouchedFor();
-            } else {
-                var rehearsal = best.rehearse();
-                rehearsal.requireLatestRoster(plan);
-                rehearsal.confirm(plan, reports);
-            }
+            if (best == null) requireVouchedFor("no node here holds the ledger to check the plan on", "");
+            else replay(best, banks, reports);
             for (OwnBank bank : banks) {
                 Report own = Withdrawal.reportOf(bank).report();
                 for (Entry node : bank.nodes()) requireAsReported(stopped.stop(node), own);
@@ -43,6 +38,23 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             for (OwnBank bank : banks)
                 new Promises(bank)
                         .abstain(rounds.ballot().ceremony(), plan.order().epoch());
+        }
+    }
+
+    /// A node that abstains for an earlier ballot cannot catch up.
+    private void replay(StoppedNode node, List<OwnBank> banks, Reports reports) throws IOException {
+        Plan plan = rounds.plan();
+        boolean isStuck = node.isBehind(plan)
+                && banks.stream().allMatch(bank -> new Promises(bank).voter().last() != null);
+        var rehearsal = node.rehearse();
+        rehearsal.requireLatestRoster(plan);
+        try {
+            rehearsal.confirm(plan, reports);
+        } catch (MalformedException e) {
+            if (!isStuck) throw e;
+            requireVouchedFor(
+                    node.name() + " is behind the plan and fetches nothing while its bank has signed",
+                    ", or enough must refuse the earlier ballot for 'meridian restart cancel'");
         }
     }
 
@@ -61,11 +73,9 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
         }
     }
 
-    private void requireVouchedFor() {
+    private void requireVouchedFor(String cause, String otherwise) {
         int needed = rounds.plan().banks().roster().committee().faults() + 1;
-        if (rounds.vouchers() < needed) {
-            throw new CommandFailure("no node here holds the ledger to check the plan on, so " + needed
-                    + " other banks must sign it first");
-        }
+        if (rounds.vouchers() < needed)
+            throw new CommandFailure(cause + ", so " + needed + " other banks must sign it first" + otherwise);
     }
 }

@@ -20,6 +20,7 @@ import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.StoppedReplica;
 import meridian.replica.storage.BlockStore;
@@ -63,6 +64,14 @@ final class StoppedNode implements AutoCloseable {
                 Ed25519.SCHEME,
                 () -> Files.exists(opening) ? PublicFiles.read(opening, OpeningBalances::fromBytes) : null,
                 this::await);
+    }
+
+    /// Whether it lacks certified blocks that the planner had.
+    boolean isBehind(Plan plan) throws IOException {
+        var newest = replica().newestCertificate();
+        return newest == null
+                || newest.statement().height()
+                        < plan.banks().certificate().statement().height();
     }
 
     EpochChain storedEpochs() throws IOException {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.cli.consortium.OwnNodes;
+import meridian.cli.restart.RestartFiles;
 import meridian.protocol.committee.Member;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
@@ -20,6 +21,8 @@ class BallotsTest extends CeremonySandbox {
     private static final List<String> BANKS = List.of("B01", "B02", "B03", "B04");
     private static final List<String> LOST = List.of("core-3", "core-4");
     private static final List<String> REVERSED = List.of("core-4", "core-3", "core-2", "core-1");
+
+    private static final String WITHOUT_B04 = " --void-lost-blocks";
 
     private final Path first = root.resolve("first.json");
     private final Path second = root.resolve("second.json");
@@ -64,7 +67,7 @@ class BallotsTest extends CeremonySandbox {
         run("restart sign " + second + as("B03", "B04") + " --node core-1");
 
         run(plan(third) + reversed);
-        for (String bank : List.of("B02", "B03", "B01")) run("restart sign " + third + as(bank) + " --node core-1");
+        for (String bank : List.of("B02", "B03", "B01")) run("restart sign " + third + as(bank) + WITHOUT_B04 + " --node core-1");
         fails("has confirmed a plan", "restart refuse " + third + " --out " + root + as("B01"));
         run(plan(first) + as("B02"));
         run("restart sign " + first + as("B02"));
@@ -72,7 +75,7 @@ class BallotsTest extends CeremonySandbox {
         fails("comes too late", "restart sign " + third + as("B02"));
 
         run(plan(second) + as("B01") + " --ballot 4");
-        run("restart sign " + second + as("B01", "B02", "B03"));
+        run("restart sign " + second + as("B01", "B02", "B03") + WITHOUT_B04);
         run("restart finish " + second);
         awaitPayment();
         var members = OwnNodes.bestKnownRoster(cluster()).committee().members();
@@ -124,6 +127,77 @@ class BallotsTest extends CeremonySandbox {
         fails("has approved a restart", "restart refuse " + first + " --out " + root + as("B01"));
         run("start core-1");
         eventually("it stays out", () -> nodesThatStayOut() == 1);
+    }
+
+    @Test
+    void aSignatureOfAnEarlierReleaseCanBeCalledOff() throws Exception {
+        report();
+        run(plan(first));
+        Path signature = dir.resolve("banks/B01/restart-of-epoch-1");
+        var order = new RestartFiles(cluster().genesis().hash()).readPlan(first).plan().order();
+        DurableFiles.replace(signature, order.hash().encoded());
+        run("restart refuse " + first + " --out " + root + as("B02", "B03", "B04"));
+        String cancel = "restart cancel --signed " + first;
+        fails("2 banks have refused", cancel + files(BANKS.subList(1, 3), "refusal"));
+        run(cancel + files(BANKS.subList(1, 4), "refusal"));
+
+        run(plan(second) + " --member " + String.join(" --member ", REVERSED));
+        run("restart sign " + second);
+    }
+
+    /// B04 may have cancelled since it reported, and paid.
+    @Test
+    void theReportOfABankThatDoesNotSignIsNotTakenForItsWord() throws Exception {
+        report();
+        run(plan(first));
+        run("restart sign " + first + as("B01", "B02", "B03"));
+        fails("too few approvals", "restart finish " + first);
+    }
+
+    /// B01 signs a plan from its own short ledger before B02 reports.
+    @Test
+    void aSignerThatIsBehindALaterPlanSignsItOnOthersWord() throws Exception {
+        for (String node : LOST) Files.move(root.resolve(node), dataOf(node));
+        run("start core-2 core-3 core-4 gateway-1");
+        for (int i = 0; i < 5; i++) awaitPayment();
+        run("down");
+        for (String node : LOST) Files.move(dataOf(node), root.resolve(node));
+        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
+        String without = " --void-lost-blocks --node core-1";
+        run("restart report --highest-seen 0 --out " + root + as("B01", "B03", "B04"));
+        run("restart plan --out " + first + without + files(List.of("B01", "B03", "B04"), "report"));
+        run("restart sign " + first + without + as("B01"));
+
+        for (String node : LOST) swapVolume(node);
+        report();
+        run(plan(second) + " --node core-2");
+        fails("core-1 is behind the plan", "restart sign " + second + as("B01"));
+        run("restart sign " + second + as("B02", "B03", "B04"));
+        run("restart sign " + second + as("B01"));
+        run("restart sign " + second);
+        run("restart finish " + second + as("B01"));
+        run("restart finish " + second + as("B02"));
+        awaitPayment();
+    }
+
+    /// Every data folder goes back to before the change, and a thief reports with the old key.
+    @Test
+    void aBankThatHasLostItsDataRefusesAReportUnderAKeyThatItSawReplaced() throws Exception {
+        for (String node : LOST) Files.move(root.resolve(node), dataOf(node));
+        Path key = dir.resolve("banks/B04/governance.key");
+        byte[] stolen = Files.readAllBytes(key);
+        DurableFiles.copy(dataOf("core-1"), root.resolve("before"));
+        run("up");
+        run("bank rotate-key governance --bank B04");
+        run("down");
+        for (String node : REVERSED) DurableFiles.deleteTree(dataOf(node));
+        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
+        Files.move(root.resolve("before"), dataOf("core-1"));
+        Files.write(key, stolen);
+
+        report();
+        run(plan(first));
+        fails("the report of B04 is signed with a key that has been replaced", "restart sign " + first);
     }
 
     private void report() {

@@ -72,11 +72,11 @@ class CallOffTest extends CeremonySandbox {
         run("down");
         run("restart report --highest-seen 0 --out " + root);
         run("restart plan --out " + file + files(PRESENT, "report") + files(List.of("B03", "B04"), "report"));
-        String signers = "restart sign " + file + as(PRESENT.toArray(String[]::new));
+        String signers = sign + as(PRESENT.toArray(String[]::new));
         run(signers);
         fails("too few approvals", "restart finish " + file);
 
-        run(signers + as("B03"));
+        run(signers + " --members-gone");
         run("restart finish " + file);
     }
 

@@ -2,6 +2,7 @@ package meridian.testkit.live;
 
 import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -121,15 +122,14 @@ class ConsortiumTest {
         parties.parallelStream().forEach(bank -> run(bank, report, root.resolve(bank)));
         assertEquals(1, exitCode("Alder", "start gateway-Alder"));
         Path plan = root.resolve("restart.json");
-        // Elm might hold a certificate that only a liar and the two lost members signed. It reports, and no more.
+        // Elm is absent, and might hold a certificate that only a liar and the two lost members signed.
         assertEquals(1, exitCode("Alder", "restart plan --out=" + plan, published(parties, ".report.json")));
-        run("Elm", report, root.resolve("Elm"));
-        String seats = " --member=core-Alder --member=core-Birch --member=core-Cedar --member=standby-Oak";
-        run("Alder", "restart plan --out=" + plan + seats, published(banks, ".report.json"));
-        assertEquals(1, exitCode("Cedar", "restart sign", plan));
+        run("Alder", "restart plan --void-lost-blocks --out=" + plan, published(parties, ".report.json"));
+        assertFalse(Json.parse(Files.readAllBytes(plan)).has("void"));
+        assertEquals(1, exitCode("Cedar", "restart sign --void-lost-blocks", plan));
         for (int round = 1; round <= 3; round++) {
             assertEquals(1, exitCode("Alder", "restart finish", plan));
-            for (String bank : parties) run(bank, "restart sign", plan);
+            for (String bank : parties) run(bank, "restart sign --void-lost-blocks", plan);
         }
         parties.forEach(bank -> run(bank, "restart finish", plan));
     }

@@ -12,9 +12,9 @@ import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Host;
 import org.junit.jupiter.api.Test;
 
-/// Known issues of the restart ceremony for which the journal argues that no design has a cure.
+/// Known issues of the restart ceremony. The journal has the arguments.
 class KnownRestartGapsTest extends SevenBanks {
-    /// The banks have added `--void-lost-blocks`.
+    /// The banks have added `--members-gone`.
     @Test
     @KnownBug("a certificate of the old committee is void")
     void nothingThatTheOldCommitteeCertifiesIsVoidedByAFinishedRestart() {
@@ -30,14 +30,14 @@ class KnownRestartGapsTest extends SevenBanks {
                 "a certificate of the old committee is void");
     }
 
-    /// The wiped node reaches only the liar, which has put back a copy from before the change.
+    /// The honest node is down during the change, and then reaches only the liar, which has put back an older copy.
     @Test
     @KnownBug("a replaced key reports")
-    void aBankThatHasLostItsDataRefusesAReportUnderAReplacedKey() {
+    void aBankThatNeverSawAChangeOfKeyRefusesAReportUnderAReplacedKey() {
         consortium.runFor(ofSeconds(1));
         Plan stale = plan(liar, reportsOfCopies().stream().map(this::signed).toList());
         var before = liar.disk().copy();
-        present.forEach(Host::start);
+        present.stream().filter(node -> !node.equals(honest)).forEach(Host::start);
         consortium.runFor(ofSeconds(3));
         consortium.awaitService();
         replaceGovernanceKey(bankOf(standbys.getFirst()));
@@ -45,7 +45,6 @@ class KnownRestartGapsTest extends SevenBanks {
 
         liar.distrust();
         liar.restore(before);
-        honest.wipe();
         List.of(liar, honest).forEach(Host::start);
         consortium.runFor(ofSeconds(10));
 

@@ -102,7 +102,7 @@ public final class Ceremony {
                 () -> "the ceremony replaces a block that was certified");
         if (lostHistory || !keepsAll || played.stream().anyMatch(this::replacesOne)) return false;
 
-        nodes().forEach(node -> node.abstain(plan.order().epoch()));
+        abstain(plan);
         consortium.checker().restarted(finish(planner, plan));
         for (SimNode node : dice.some(dice.nextInt(nodes().size()), nodes())) {
             if (!node.equals(planner)
@@ -112,6 +112,19 @@ public final class Ceremony {
         nodes().forEach(Host::start);
         consortium.banks().forEach(bank -> bank.gateway().start());
         return true;
+    }
+
+    /// Some banks may not sign, and their nodes then hear of the restart with no mark.
+    private void abstain(Plan plan) {
+        var banks = roster.banks().stream().filter(bank -> !bank.suspended()).toList();
+        var signers = banks.stream()
+                .skip(nowMillis % (banks.size() - Approval.needed(roster) + 1))
+                .map(Bank::index)
+                .toList();
+        for (Node node : roster.nodes()) {
+            if (signers.contains(node.bank()))
+                consortium.node(node.name()).abstain(plan.order().epoch());
+        }
     }
 
     /// The plan that [#hold] drew up.
