@@ -88,6 +88,7 @@ public final class NodeProcess implements AutoCloseable {
         pinning.tell(network::update, replica.catchup()::isLevelWithPeers);
         replica.follower().listen(pinning);
         replica.follower().listen(label);
+        replica.follower().listen(new ReplacedKeys(settings, genesis.roster()));
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
         if (label.exists()) QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
