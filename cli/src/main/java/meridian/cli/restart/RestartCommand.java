@@ -274,11 +274,14 @@ public final class RestartCommand extends CommandGroup {
                 hadSigned |= promises.voter().last() != null;
                 promises.callOff(refusals);
                 if (signed != null)
-                    hadSigned |= promises.callOffEarlierRelease(party.files().readPlan(signed).plan(), party.founding(), refusals);
+                    hadSigned |= promises.callOffEarlierRelease(
+                            party.files().readPlan(signed).plan(), party.founding(), refusals);
             }
             if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
                 String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
-                if (!hadSigned) throw new CommandFailure(stalled + "; see 'meridian status'. A bank that signed under an earlier release needs --signed");
+                if (!hadSigned)
+                    throw new CommandFailure(stalled
+                            + "; see 'meridian status'. A bank that signed under an earlier release needs --signed");
                 Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
                 return;
             }
@@ -321,7 +324,8 @@ public final class RestartCommand extends CommandGroup {
         if ((voter.ceremony() > ceremony && voter.last() != null)
                 || (reported != null
                         && reported.statement().epoch() > plan.last().epoch()))
-            throw new CommandFailure("this plan ends an earlier epoch than " + bank.name() + " has since reported on. If that was the old committee's, report with --abandon-branch");
+            throw new CommandFailure("this plan ends an earlier epoch than " + bank.name()
+                    + " has since reported on. If that was the old committee's, report with --abandon-branch");
     }
 
     /// The bank's other nodes fetch the restart like any block.
@@ -342,7 +346,8 @@ public final class RestartCommand extends CommandGroup {
             rehearsal.confirm(plan, reports);
         } catch (MalformedException e) {
             if (!isBehind) throw e;
-            Terminal.note(node.name() + " is behind the plan, and will fetch the restart from a bank that has finished");
+            Terminal.note(
+                    node.name() + " is behind the plan, and will fetch the restart from a bank that has finished");
             return;
         }
         rehearsal.install(handovers);

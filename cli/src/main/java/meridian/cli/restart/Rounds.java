@@ -155,7 +155,8 @@ final class Rounds {
                 + confirmed.size() + " and approved by " + approvals.size() + ", of the " + Approval.needed(roster)
                 + " needed. ";
         if (isEnough(approvals)) return counts + "Next: every bank runs 'meridian restart finish'";
-        if (isEnough(accepted) && nextStep() == Step.ACCEPT) return counts + obstacle().orElseThrow();
+        if (isEnough(accepted) && nextStep() == Step.ACCEPT)
+            return counts + obstacle().orElseThrow();
         return counts + "Next: the other banks sign this file, and then you sign it again";
     }
 

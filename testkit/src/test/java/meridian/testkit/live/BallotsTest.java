@@ -67,7 +67,8 @@ class BallotsTest extends CeremonySandbox {
         run("restart sign " + second + as("B03", "B04") + " --node core-1");
 
         run(plan(third) + reversed);
-        for (String bank : List.of("B02", "B03", "B01")) run("restart sign " + third + as(bank) + WITHOUT_B04 + " --node core-1");
+        for (String bank : List.of("B02", "B03", "B01"))
+            run("restart sign " + third + as(bank) + WITHOUT_B04 + " --node core-1");
         fails("has confirmed a plan", "restart refuse " + third + " --out " + root + as("B01"));
         run(plan(first) + as("B02"));
         run("restart sign " + first + as("B02"));
@@ -134,7 +135,10 @@ class BallotsTest extends CeremonySandbox {
         report();
         run(plan(first));
         Path signature = dir.resolve("banks/B01/restart-of-epoch-1");
-        var order = new RestartFiles(cluster().genesis().hash()).readPlan(first).plan().order();
+        var order = new RestartFiles(cluster().genesis().hash())
+                .readPlan(first)
+                .plan()
+                .order();
         DurableFiles.replace(signature, order.hash().encoded());
         run("restart refuse " + first + " --out " + root + as("B02", "B03", "B04"));
         String cancel = "restart cancel --signed " + first;
