@@ -6,7 +6,7 @@
 
 **Cause.** A signature on a restart cannot be withdrawn, yet its bank went on as if it were. Its nodes followed and helped the old committee, and `restart cancel` forgot the signature once the epoch had changed.
 
-**Fix.** A signature binds its bank until a restart is finished, or its ballot is called off. Its gateways stay stopped, and its nodes abstain. The signature that restarts the ledger is given only for a plan that is chosen, and that can then never be called off. So a late one can only finish what every signer is still waiting for. If the last signer shows its approval only to nodes, `finish` takes it from the bank's own. See [Choosing a restart](choosing-a-restart.md), and [what is left](bug-old-committee-returns.md) with `--void-lost-blocks`.
+**Fix.** A signature binds its bank until a restart is finished, or its ballot is called off. Its gateways stay stopped, and its nodes abstain. The signature that restarts the ledger is given only for a plan that is chosen, and that can then never be called off. So a late one can only finish what every signer is still waiting for. If the last signer shows its approval only to nodes, `finish` takes it from the bank's own. See [Choosing a restart](choosing-a-restart.md), and [what is left](bug-old-committee-returns.md) with `--members-gone`.
 
 **Failed first.** One round of signatures, with refusals that were final. It was safe, and [could stop the ledger for good](bug-refusals-and-signatures-deadlock.md).
 

@@ -1,4 +1,4 @@
-# With `--void-lost-blocks`, what the old committee certifies when it returns is void
+# With `--members-gone`, what the old committee certifies when it returns is void
 
 **Found by.** The fix for [a late signature](bug-late-restart-signature.md), and an independent check of its argument.
 
@@ -15,6 +15,6 @@ Let M be f + 1 members whose banks are not among the signers, and L be f other m
 
 **The designs that the check named.** A gateway could believe a certificate only once n - q + 1 + f banks have acknowledged it, or under their lease. Both are safe, and both give up the first promise: in the second run they do not serve. With 30 banks the ledger would need 12 up where it now needs five members, and a receipt would need their signatures too. A lease only puts that off until it ends.
 
-**What the ceremony does.** By default it gives up the second promise. No bank confirms a plan until all but f of the banks with a member or standby have accepted it, and so abstain. Only `--void-lost-blocks` goes on without them, and the refusal names the members. No signer helps or believes the old committee.
+**What the ceremony does.** By default it gives up the second promise. No bank confirms a plan until all but f of the banks with a member or standby have accepted it, and so abstain. Only `--members-gone` goes on without them, and `sign` names the members. It is an option of its own, since any one absent bank calls for `--void-lost-blocks`. No signer helps or believes the old committee.
 
 **Test.** `KnownRestartGapsTest.nothingThatTheOldCommitteeCertifiesIsVoidedByAFinishedRestart`, marked `@KnownBug`. `CallOffTest.noPlanIsConfirmedWhileTheOldCommitteeCouldGoOn` shows the default.

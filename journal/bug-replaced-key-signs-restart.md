@@ -12,11 +12,9 @@
 - A node or gateway that hears of a restart from a peer follows it only if over two thirds of its own roster's banks have signed. A node that is loading waits until it has that roster. Overruling a handover took only a third before, which the signatures on a plan that was called off could have supplied.
 - A bank with no ledger refuses a plan that ends below a certificate in its own report, and any plan whose reports cannot rule out a lost certificate, unless it adds `--void-lost-blocks`.
 
-**What no design can do.** In one run nobody changes a key, the ledger stops at height H, some banks lose their data, and q honest banks restart it, as they must be able to. In another it goes on, one of those q banks replaces its key, and any number of banks store the change. Then every honest one among the other signers loses all that it has stored since H, which a ceremony must allow. The liars and the thief of the old key send what was sent in the first run, and the banks that remember are cut off. The honest signers see the same in both runs, so they sign in both. Offline `verify` is in the same position.
+**A bank that has lost all its data.** We argued that it cannot tell the old key from the new. That holds only if it may lose everything that it has stored since, and a check pointed out that the ceremony already relies on files beside the identity key. So each node now notes there every governance key that it sees replaced (`ReplacedKeys`). `sign` refuses a plan with a report under such a key, and counts no vote by it. `BallotsTest.aBankThatHasLostItsDataRefusesAReportUnderAKeyThatItSawReplaced` shows it. If a restart voids the change itself, the banks that saw it go on distrusting the old key in ceremonies.
 
-**The design that an independent check named.** A change of key could be complete only once n - q + 1 + f banks have stored it. Any q signers then include an honest bank that once had it, which helps against signers that were only behind. It does not help here, where that bank is among those that lost their data. It would have to store the change where no loss is allowed, beside its offline governance key, and that makes each change a ceremony of 12 banks of 30, during which the stolen key stays in force. It is not built.
-
-**What is left.** It takes all of these: a thief with a replaced key, and no honest signer whose node holds the change or can fetch it. The robbed bank's own report is forged, so a look at the plan by that bank shows it. `KnownRestartGapsTest.aBankThatHasLostItsDataRefusesAReportUnderAReplacedKey` is marked `@KnownBug`.
+**What is left.** A bank whose nodes never saw the change, or that has lost those files too, and that reaches no honest node. A restart on the thief's word needs every honest signer to be such a bank. A cure is known and not built: a change of key would be complete only once n - q + 1 + f banks have acknowledged those files, so that any q signers include an honest one that has them. It needs a new message, and 12 banks of 30 up for each change. `KnownRestartGapsTest.aBankThatNeverSawAChangeOfKeyRefusesAReportUnderAReplacedKey` is marked `@KnownBug`. Offline `verify` is in the same position.
 
 **Test.** `RestartSignaturesTest.aNodeThatHasExecutedAChangeOfGovernanceKeyRefusesARestartThatNeedsTheOldKey`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** No disk counts as heard any more, since an old copy would pass any test. Each bank states the highest height in its own books with `report --highest-seen`, and the ceremony asks for `--void-lost-blocks` unless a certificate that it keeps covers every bank's. See [Choosing a restart](choosing-a-restart.md).
 
-**Test.** `UnseenCertificatesTest`. `ConsortiumTest` and the drills restart after lost disks without `--void-lost-blocks`. The drills pass it only after a fork, and where the one gateway that held an answer is wiped.
+**Test.** `UnseenCertificatesTest`. `BallotsTest` and the drills restart after lost disks without `--void-lost-blocks`. It is passed only where the ceremony cannot tell: in `ConsortiumTest`, where a bank is absent, after a fork, and where the one gateway that held an answer is wiped.
 
-**Cost.** Each bank looks up one height, and all must report for a ceremony with no waiver.
+**Cost.** Each bank looks up one height, and all must report and sign for a ceremony with no waiver.

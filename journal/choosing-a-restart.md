@@ -11,7 +11,7 @@ Two rounds of cures to the restart ceremony each grew new holes. This design rep
 There are n banks that are not suspended, and q = ⌊2n/3⌋ + 1 are the consortium.
 
 - At most f banks lie, with n ≥ 3f + 1. Whoever holds a stolen governance key that a plan's roster names is one of them.
-- An honest bank uses its governance key in one folder, where a lock keeps two commands apart, and does not roll back `banks/NAME/restart*`. It moves a node's `signed-restart-*` with the identity key. Data folders may be lost, copied, restored and swapped at any time.
+- An honest bank uses its governance key in one folder, where a lock keeps two commands apart, and does not roll back `banks/NAME/restart*`. It moves a node's `signed-restart-*` with the identity key. Data folders may be lost or swapped at any time. A member that votes from an old copy unnoticed counts among the f, as everywhere, since certificates could otherwise be of two chains.
 - The rosters that one ceremony's plans name are so alike that a consortium of one and a consortium of another share an honest bank. No bank votes under a roster that its own node knows to be outdated, so they differ only if banks were admitted or suspended in blocks that some signers lack.
 - For progress, q honest banks take part, with `--void-lost-blocks` if others stay away, one holds the ledger, and they stop starting ballots for long enough to finish one. A call-off needs its refusers to have the keys that the roster names.
 
@@ -31,11 +31,11 @@ Only approvals restart the ledger, and their format is unchanged. So receipts, n
 
 **One plan.** Two sets of q share an honest bank, so one ballot has q acceptances for at most one plan. Let plan A be chosen in ballot a, so that at least q - f honest banks have locked on it there. Take the first moment at which a ballot b > a has q acceptances for another plan, or n - q + 1 + f banks have refused a or more. Either set holds one of those honest banks. It spoke after it had confirmed a, since afterwards it could not have. Until that moment nothing could have freed it or moved its lock from A. So it could not refuse, and could accept another plan only if shown q acceptances from between a and b, which did not exist yet. So that moment never comes: every chosen plan is A, and nobody who has voted in a or later goes free. Honest banks approve only A, so a signature that is held back or shown late can only finish A.
 
-**A way on.** Let the honest bank with the latest lock plan again, or any if none has one. The new ballot repeats that plan, with its q acceptances, and every honest bank may accept it. A bank that refuses a ballot says which number or lock is in the way, and locks only rise, so this bank is found. A bank whose report is not in an accepted plan may still vote for it. One whose nodes have passed it sets that branch aside first. A ballot's number may not exceed the clock in milliseconds, so a liar cannot use up the numbers, and honest ones, which count from 1, do not depend on clocks.
+**A way on.** Let the honest bank with the latest lock plan again, or any if none has one. The new ballot repeats that plan, with its q acceptances, and every honest bank may accept it. A bank that refuses a ballot says which number or lock is in the way, and locks only rise, so this bank is found. A bank whose report is not in an accepted plan may still vote for it. One whose nodes have passed it sets that branch aside first. One whose nodes abstain and are behind it signs on the word of f + 1 others, and if too few can give it, the earlier ballot is called off first. A ballot's number may not exceed the clock in milliseconds, so a liar cannot use up the numbers. Honest ones count from 1. A bank whose clock is far ahead can be led to a number that the others cannot reach, and is then as good as absent.
 
-**The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key, with a twin beside the genesis. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once all but f of the banks with a member or standby have accepted, so the others and f liars are no quorum, even if lost blocks have swapped seats. `--void-lost-blocks` waives that: see [what no design keeps](bug-old-committee-returns.md).
+**The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key, with a twin beside the genesis. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once all but f of the banks with a member or standby have accepted, so the others and f liars are no quorum, even if lost blocks have swapped seats. Standbys that only lost blocks have added are not counted. `--members-gone` waives that: see [what no design keeps](bug-old-committee-returns.md).
 
-**No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so and a certificate that the plan keeps is as high. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies. A word is as of its report: a bank that has cancelled and paid since must not leave that report to be used, which the dates of reports prevent unless all the later blocks are lost too.
+**No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so, a certificate that the plan keeps is as high, and every bank has accepted this ballot. A report alone [may have been cancelled](bug-old-report-speaks-for-a-bank.md). An acceptance is given against the present report, and holds the gateways until a call-off. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies.
 
 ## Not chosen
 

@@ -169,7 +169,7 @@ class BallotsTest extends CeremonySandbox {
         DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
         String without = " --void-lost-blocks --node core-1";
         run("restart report --highest-seen 0 --out " + root + as("B01", "B03", "B04"));
-        run("restart plan --out " + first + without + files(List.of("B01", "B03", "B04"), "report"));
+        run("restart plan --member core-1 --out " + first + without + files(List.of("B01", "B03", "B04"), "report"));
         run("restart sign " + first + without + as("B01"));
 
         for (String node : LOST) swapVolume(node);
