@@ -8,7 +8,8 @@
 Here every row is as wide as the header. A clear row proves nothing either: `5.00,beef` is as wide as `1,25`.
 
 **Fix.** Two cells that read as one amount of this currency refuse the file, whatever the other rows look like. Only two things clear them: a last
-column that every row needs, so that a split would show as a cell too many, and `--total`.
+column that every row needs, so that a split would show as a cell too many, and `--total`. A model-run test of that fix found that it
+missed thousands behind an apostrophe or a no-break space, as in `1'250,75`; it now knows every mark that the reader of amounts does.
 
 **Test.** `TransferCsvTest.cellsThatMayBeOneAmountAreRefusedUnlessATotalIsChecked` and `CsvInputTest`.
 

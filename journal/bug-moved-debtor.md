@@ -16,7 +16,7 @@ message and the genesis, or be on the ledger.
 ## Fix
 
 The key is the `Agent`: the three identifiers of `DbtrAgt` as the message spells them, normalised as the content is. No
-directory or roster goes into it. An agent that names a founder is that founder's. Any other belongs to the one bank that
+directory or roster goes into it. An agent that has a founder's name or BIC is that founder's, and one with `bank:NAME` is that bank's. Any other belongs to the one bank that
 wins a `Claim`: it opens an empty account whose number is a hash of the agent, and then sends each other bank's account of
 that number a transfer that cannot be covered. `unknown_payee` from all of them wins. This needs no new rule, so it works
 on every ledger at once, and old blocks replay as before. The `Settler` applies it, so it covers `/v1/pacs.008`,
@@ -29,7 +29,7 @@ the bank that holds the agent. `verify-message` and statements go by the receipt
 ## Why it is complete
 
 1. The same content has the same agent, since the agent is a coarser function of the same texts.
-2. Whether an agent names a founder depends on the genesis alone, which all banks share. Then only that founder settles.
+2. Whether its spelling fixes a bank depends on the genesis alone, which all banks share. Then only that bank settles.
 3. Otherwise suppose that A and B both won, and A's mark was opened first. B's tests of all banks in a roster that was
    confirmed after its own opening came after that opening, or they would have been declined for the payer. A was in that
    roster, since it had opened an account. An account never ceases to exist, and a closed or frozen one gives another
@@ -37,7 +37,7 @@ the bank that holds the agent. `verify-message` and statements go by the receipt
 4. A victory is a cancelled id of the bank, so a spare, a wiped gateway and a restored one all learn it from the ledger.
 5. Within one bank, the id is used once.
 
-It assumes that the banks that settle run this code, and that a caller of `/v1/pacs.008/transactions` names the agent, as
+It assumes that the banks that settle run this code, that none disregards a true mark, and that a caller of `/v1/pacs.008/transactions` names the agent, as
 `submit` does. A bank can always spend its own money twice by other means. A ceremony that voids a claim voids every payment after it too.
 
 ## What earlier releases paid
@@ -51,22 +51,23 @@ two banks is then settled by neither, and each still answers `ACSC` for what it 
 This assumes that the former bank is in the directory with which the new bank's gateway upgrades its folder, or that the former
 bank's gateway upgrades its folder with that row before the new bank claims.
 
-**Still open** is the case in which neither holds, as when the agent moved under 2.0.0 and every directory has forgotten it
+**Still open** is the case in which neither holds, as when the agent moved under 2.0.0 and every directory has forgotten it,
+or the former bank's gateway starts only after the new bank has claimed
 (`UpgradedDebtorsTest.norDoesItPayIfNoDirectoryHadTheFormerBankAtTheUpgrade`). 2.0.0 would have paid that resend again too.
 Only the former bank's ids and the old blocks know of the payment, and the new bank may read neither. A cure needs an index
 of all banks' old ids at the nodes, with proofs of absence, from blocks that may be pruned. Or it holds back every agent
 that does not name a founder, on every upgraded ledger and for ever. Neither was built.
 
-**Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
+**Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `AgentMarksTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
 
 ## Cost
 
 - An agent that moves must add its new bank's name to its messages, for good.
-- An agent's first payment waits for two more certificates and a confirmed roster. It adds one account, and up to five declined
+- An agent's first payment waits for three more certificates and some confirmed reads. It adds one account, and up to six declined
   transfers for each other bank. Each later request looks one id up for each agent. A founder's name costs nothing.
-- An upgrade adds an operation for each agent's row, and one more, at each bank.
-- A lying bank can open a mark first, and so hold back an agent that does not name a founder. The mark shows who did it, no money
-  moves, and another spelling gets past it.
+- An upgrade adds up to two operations for each agent's row, and one more, at each bank. A branch that is at another bank than
+  its head office must then name its bank.
+- A lying bank [can hold back](bug-false-marks.md) an agent that is not yet claimed.
 
 ## Failed
 

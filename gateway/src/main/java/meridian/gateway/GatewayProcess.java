@@ -34,6 +34,7 @@ import meridian.gateway.api.Rehearsal;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.FirstMarks;
 import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
@@ -179,7 +180,7 @@ public final class GatewayProcess implements AutoCloseable {
             SaltKeys saltKeys,
             Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        inheritance.recordSoon(hosted.gateway());
+        new FirstMarks(hosted.gateway(), inheritance).makeSoon();
         return new Tenant(
                 bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, inheritance, saltKeys, metrics);
     }

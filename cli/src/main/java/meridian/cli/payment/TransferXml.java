@@ -260,7 +260,7 @@ final class TransferXml implements PaymentFile {
         hasNotedMove = true;
         Terminal.note("the debtor " + payments.get(row).transaction().debtor().describe()
                 + " has had another bank, which may have paid its messages; a new payment must also give the present"
-                + " bank's name as the MmbId of its DbtrAgt");
+                + " bank as bank:NAME in the MmbId of its DbtrAgt");
     }
 
     /// Call it before sending, if a report will be written.

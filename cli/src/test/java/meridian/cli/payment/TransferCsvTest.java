@@ -56,7 +56,13 @@ class TransferCsvTest {
         deadline_ms | 5,/1,250       | 0 | true
         reference   | 1,2500         | 4 | true
         reference   | 1.00,25        | 2 | false
-        reference   | 1,2500         | 2 | false
+        reference   | 1,2500         | 2 | true
+        reference   | 1'250,75       | 2 | true
+        reference   | 1\u2019250,75  | 2 | true
+        reference   | 1\u00a0250,75  | 2 | true
+        reference   | 1\u202f250,75  | 2 | true
+        reference   | 1,2501         | 2 | false
+        deadline_ms | 1,1900000000000 | 2 | false
         reference   | 1,25           | 0 | false
         """)
     void cellsThatMayBeOneAmountAreRefusedUnlessATotalIsChecked(

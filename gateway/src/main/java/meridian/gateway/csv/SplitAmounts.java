@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// Other rows prove nothing of this one, so only a control total or a last column that every row needs clears it.
 final class SplitAmounts {
     private static final Pattern THOUSANDS = Pattern.compile("[^0-9.,]*[1-9][0-9]{0,2},[0-9]{3}(\\.[0-9]+)?[^0-9.,]*");
-    private static final Pattern DECIMALS = Pattern.compile("[^0-9.,]*[0-9][0-9. ]*,([0-9]+)[^0-9.,]*");
+    private static final Pattern DECIMALS = Pattern.compile("[^0-9.,]*[0-9][0-9.'’\\h]*,([0-9]+)[^0-9.,]*");
     private static final Pattern WITH_DECIMALS = Pattern.compile(".*\\.([0-9]{1,2}|[0-9]{4,})(?![0-9]).*");
 
     private final int column;
@@ -40,7 +40,7 @@ final class SplitAmounts {
         boolean isThousands = THOUSANDS.matcher(joined).matches();
         Matcher fraction = DECIMALS.matcher(joined);
         int digits = fraction.matches() && !WITH_DECIMALS.matcher(amount).matches()
-                ? fraction.group(1).length()
+                ? significantIn(fraction.group(1))
                 : Integer.MAX_VALUE;
         if (!isThousands && digits > Math.max(3, decimals)) return;
         isPlausible |= isThousands || digits <= decimals;
@@ -48,6 +48,11 @@ final class SplitAmounts {
         widestInDoubt = cells.size();
         doubt = row.failure(Cells.quote(joined) + " could be one amount or two cells; put such an amount in quotation"
                 + " marks, or else write its decimals, or put the amounts in the last column");
+    }
+
+    /// Databases write money with four decimals. A longer number is a time or the like, however round.
+    private static int significantIn(String fraction) {
+        return (fraction.length() <= 4 ? fraction.replaceFirst("(?<=.)0+$", "") : fraction).length();
     }
 
     void requireClear() {

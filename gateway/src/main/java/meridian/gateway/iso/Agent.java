@@ -1,14 +1,17 @@
 package meridian.gateway.iso;
 
 import java.util.List;
-import java.util.stream.Stream;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// A debtor's agent as a transaction spells it, whatever any directory makes of that. Transactions with the same
 /// [Content] have equal ones. What the transaction does not give is empty.
 public record Agent(String bic, String memberId, String otherId) {
+    /// Before a bank's name in a member id. Unlike the bare name, that meant nothing else before the bank joined.
+    static final String NAMED = "bank:";
+
     public Agent {
         bic = Identifiers.fullBic(Identifiers.compact(Content.normalised(bic)));
         memberId = Content.normalised(memberId);
@@ -27,29 +30,18 @@ public record Agent(String bic, String memberId, String otherId) {
         return new Agent("", id, "");
     }
 
-    /// The founder that it names by name, or by the genesis's BIC and nothing else. Negative if there is none.
-    public int founderIn(Roster genesis) {
-        for (String name : List.of(memberId, otherId)) {
-            Bank named = genesis.bankNamed(name);
-            if (named != null) return named.index();
+    /// The name of the bank that it stands for by its own spelling and the genesis: a founder's name, any bank's
+    /// behind [#NAMED], or a founder's BIC. Null if it has none of these.
+    @Nullable
+    String bankFixedBy(Roster genesis) {
+        for (String id : List.of(memberId, otherId)) {
+            if (id.startsWith(NAMED)) return id.substring(NAMED.length());
+            if (genesis.bankNamed(id) != null) return id;
         }
-        if (!memberId.isEmpty() || !otherId.isEmpty()) return -1;
         return genesis.banks().stream()
                 .filter(bank -> Names.isSameBic(bank.bic(), bic) && bic.length() == Identifiers.FULL_BIC_LENGTH)
-                .mapToInt(Bank::index)
+                .map(Bank::name)
                 .findFirst()
-                .orElse(-1);
-    }
-
-    /// Each of its identifiers by itself, as a row of a directory has it.
-    List<Agent> identifiers() {
-        return Stream.of(withBic(bic), withMemberId(memberId), withMemberId(otherId))
-                .filter(each -> !each.bic.isEmpty() || !each.memberId.isEmpty())
-                .distinct()
-                .toList();
-    }
-
-    Agent headOffice() {
-        return withBic(Identifiers.headOffice(bic));
+                .orElse(null);
     }
 }

@@ -13,10 +13,10 @@ import java.util.stream.Gatherers;
 /// Keeps a bank from paying or rejecting what another may pay.
 ///
 /// Ids belong to banks, and a directory is each bank's own and can change. So the bank of a transaction follows from
-/// its [Agent] and from what never changes: it is the founder that the agent names, or else the one bank that has won
+/// its [Agent] and from what never changes: it is the bank that the spelling fixes, or else the one bank that has won
 /// a [Claim] to it. `journal/bug-moved-debtor.md` has the argument.
 final class AgentRegister {
-    private static final int CLAIMS_AT_ONCE = 64;
+    private static final int CLAIMS_AT_ONCE = 256;
 
     private final LedgerCalls ledger;
     private final Inheritance inheritance;
@@ -29,11 +29,11 @@ final class AgentRegister {
 
     /// Afterwards only an instruction that is not this bank's has an agent, and it takes no id.
     ///
-    /// @param takesId whether an instruction would use its id up. Only such a one claims its agent
+    /// @param takesId whether an instruction would use its id up. Such a one claims its agent
     CompletableFuture<List<Instruction>> guarded(List<Instruction> instructions, Predicate<Instruction> takesId) {
         var isWanted = new LinkedHashMap<Agent, Boolean>();
         for (Instruction each : instructions) {
-            if (each.agent() != null) isWanted.merge(each.agent(), takesId.test(each), Boolean::logicalOr);
+            if (each.agent() != null) isWanted.merge(each.agent(), takesId.test(each) && !each.isStandIn(), Boolean::logicalOr);
         }
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (List<Agent> some : isWanted.keySet().stream()
@@ -48,12 +48,18 @@ final class AgentRegister {
                 _ -> instructions.stream().map(each -> guarded(each, takesId)).toList());
     }
 
-    private CompletableFuture<Claim.Result> decide(Agent agent, boolean isWanted) {
-        int founder = agent.founderIn(ledger.founders());
-        if (founder >= 0) return completedFuture(founder == ledger.bank() ? Claim.Result.WON : Claim.Result.LOST);
+    /// A bank that had the agent before the upgrade claims it for a mere question too, since it answers for what it
+    /// settled then.
+    CompletableFuture<Claim.Result> decide(Agent agent, boolean isWanted) {
+        String fixed = agent.bankFixedBy(ledger.founders());
+        if (fixed != null) return completedFuture(ledger.isCalled(fixed) ? Claim.Result.WON : Claim.Result.LOST);
         return ledger.isUsed(Claim.victoryOf(agent)).thenCompose(hasWon -> {
-            if (hasWon || !isWanted) return completedFuture(hasWon ? Claim.Result.WON : Claim.Result.LOST);
-            return inheritance.recorded(ledger).thenCompose(_ -> new Claim(ledger, agent).make());
+            if (hasWon) return completedFuture(Claim.Result.WON);
+            return inheritance.recorded(ledger).thenCompose(isRecorded -> {
+                if (!isRecorded) return completedFuture(Claim.Result.BLOCKED);
+                return (isWanted ? completedFuture(true) : Inheritance.hasStoodHere(agent, ledger))
+                        .thenCompose(claims -> claims ? new Claim(ledger, agent).make() : completedFuture(Claim.Result.LOST));
+            });
         });
     }
 
@@ -61,6 +67,7 @@ final class AgentRegister {
         if (sent.agent() == null) return sent;
         Claim.Result result = results.get(sent.agent());
         if (result == Claim.Result.WON) return sent.asOwn();
+        if (sent.isStandIn()) return sent.withoutAgent();
         Obstacle why = result == Claim.Result.BLOCKED ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.ASK_FORMER_BANK;
         return (takesId.test(sent) ? sent.asQuestion(why) : sent).apartFromEarlierTwins();
     }

@@ -98,20 +98,16 @@ public final class Directory {
         return known.equals(banks) ? this : new Directory(rows, changes, known);
     }
 
-    /// Every bank that the roster or any row, overridden or not, gives an agent. A branch that only the changes list
-    /// stood for its head office before.
+    /// Every bank that the roster or any row, overridden or not, gives an agent.
     List<Listing> listings() {
         var listings = new ArrayList<Listing>();
         for (Known bank : banks) {
             if (bank.bic != null) listings.add(new Listing(Agent.withBic(bank.bic), bank.name));
         }
-        var unchanged = new Directory(rows, DirectoryRows.NONE, banks);
         for (List<DirectoryRows.Agent> some : List.of(rows.agents(), changes.overridden(), changes.agents())) {
             for (DirectoryRows.Agent row : some) {
                 Agent identifier = row.isBic() ? Agent.withBic(row.identifier()) : Agent.withMemberId(row.identifier());
                 if (!row.bank().isEmpty()) listings.add(new Listing(identifier, row.bank()));
-                int before = row.isBic() ? unchanged.bankWithBic(row.identifier()) : -1;
-                if (before >= 0) listings.add(new Listing(identifier, banks.get(before).name));
             }
         }
         return listings;
@@ -131,6 +127,7 @@ public final class Directory {
 
     /// Negative if unknown.
     int bankWithMemberId(String id) {
+        if (id.startsWith(Agent.NAMED)) return bankNamed(id.substring(Agent.NAMED.length()));
         return bankNamed(members.getOrDefault(id, id));
     }
 

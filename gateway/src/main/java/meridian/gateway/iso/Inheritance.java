@@ -1,20 +1,16 @@
 package meridian.gateway.iso;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
-import meridian.client.Await;
-import meridian.client.GatewayState;
-import meridian.client.core.Gateway;
+import java.util.stream.IntStream;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.roster.Roster;
 import meridian.transport.process.DurableFiles;
@@ -32,18 +28,13 @@ public final class Inheritance {
     private static final System.Logger LOG = System.getLogger(Inheritance.class.getName());
     private static final String NOTE = "upgraded";
     private static final UUID RECORDED = Mark.inherited(Agent.withBic("")).id("recorded");
-    private static final int OPERATIONS_AT_ONCE = 4096;
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
-    private static final long LOOK_AGAIN_MS = 500;
+    private static final String HERE = "here";
+    private static final String ELSEWHERE = "elsewhere";
 
     private final @Nullable Function<Roster, List<Listing>> listings;
 
     /// An identifier, and a bank that it has stood for.
     record Listing(Agent identifier, String bank) {}
-
-    /// @param isLost whether this bank's own directory had the agent at another
-    /// @param marks those that other banks have if theirs had it at them
-    record Rivals(boolean isLost, List<Mark> marks) {}
 
     private Inheritance(@Nullable Function<Roster, List<Listing>> listings) {
         this.listings = listings;
@@ -63,69 +54,74 @@ public final class Inheritance {
                 : NONE;
     }
 
-    /// Records it as soon as this gateway is the bank's writer, since other banks rely on it.
-    public void recordSoon(Gateway gateway) {
-        GatewayState state = gateway.status().state();
-        if (listings == null || state == GatewayState.STOPPED || state == GatewayState.HALTED) return;
-        Runnable later = () -> CompletableFuture.delayedExecutor(LOOK_AGAIN_MS, TimeUnit.MILLISECONDS)
-                .execute(() -> recordSoon(gateway));
-        if (state != GatewayState.WRITING) {
-            later.run();
-            return;
-        }
-        var ledger = new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
-        var _ = recorded(ledger).whenComplete((_, failure) -> {
-            if (failure != null) later.run();
-        });
-    }
-
-    CompletableFuture<Void> recorded(LedgerCalls ledger) {
+    /// False while the bank may open no more accounts.
+    CompletableFuture<Boolean> recorded(LedgerCalls ledger) {
         Function<Roster, List<Listing>> source = listings;
-        if (source == null) return CompletableFuture.allOf();
-        return ledger.usedAmong(List.of(RECORDED), LedgerCalls.ANY_HEIGHT)
-                .thenCompose(used -> used.isEmpty()
-                        ? ledger.confirmedRoster().thenCompose(roster -> record(source.apply(roster), roster, ledger))
-                        : CompletableFuture.allOf());
+        if (source == null) return completedFuture(true);
+        return ledger.isUsed(RECORDED)
+                .thenCompose(is -> is
+                        ? completedFuture(true)
+                        : ledger.confirmedRoster().thenCompose(roster -> record(source.apply(roster), roster, ledger)));
     }
 
-    private static CompletableFuture<Void> record(List<Listing> listings, Roster roster, LedgerCalls ledger) {
+    private static CompletableFuture<Boolean> record(List<Listing> listings, Roster roster, LedgerCalls ledger) {
         String name = roster.bank(ledger.bank()).name();
-        var operations = new ArrayList<Operation>();
-        for (Listing each : listings) {
-            Mark mark = Mark.inherited(each.identifier);
-            operations.add(
-                    each.bank.equals(name)
-                            ? mark.opening(mark.id("open"), ledger.bank())
-                            : new Operation.Cancel(mark.id("elsewhere")));
-        }
-        CompletableFuture<Void> done = CompletableFuture.allOf();
-        for (List<Operation> some : operations.stream()
+        List<Operation> notes = listings.stream()
+                .<Operation>map(each -> new Operation.Cancel(
+                        Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE)))
                 .distinct()
-                .gather(Gatherers.windowFixed(OPERATIONS_AT_ONCE))
-                .toList()) {
-            done = done.thenCompose(_ -> ledger.certified(some)).thenAccept(answers -> {
-                if (answers.stream().anyMatch(each -> each.reason().equals("quota_exceeded")))
-                    LOG.log(
-                            Level.ERROR,
-                            name + " may open no more accounts, so it cannot mark all its debtors' agents");
-            });
-        }
-        return done.thenCompose(_ -> ledger.certified(List.of(new Operation.Cancel(RECORDED))))
-                .thenAccept(_ -> {});
+                .toList();
+        List<Mark> own = listings.stream()
+                .filter(each -> each.bank.equals(name))
+                .map(each -> Mark.inherited(each.identifier))
+                .distinct()
+                .toList();
+        return ledger.certified(notes).thenCompose(_ -> open(own, "", ledger)).thenCompose(left -> openAgain(left, ledger))
+                .thenCompose(areOpen -> {
+                    if (areOpen) {
+                        return ledger.certified(List.of(new Operation.Cancel(RECORDED))).thenApply(_ -> {
+                            LOG.log(Level.INFO, name + " has marked the agents that it had before the upgrade");
+                            return true;
+                        });
+                    }
+                    LOG.log(Level.ERROR, name + " may open no more accounts, so it cannot mark its agents; move none of them yet");
+                    return completedFuture(false);
+                });
     }
 
-    /// A branch that had no row of its own stood for its head office's bank. A spare's index may trail the record.
-    static CompletableFuture<Rivals> rivalsOf(Agent agent, LedgerCalls ledger) {
-        UUID ownBranch = Mark.inherited(Agent.withBic(agent.bic())).id("open");
-        return ledger.usedAmong(List.of(ownBranch), LedgerCalls.NEWEST).thenCompose(listed -> {
-            var identifiers = new ArrayList<>(agent.identifiers());
-            if (listed.isEmpty() && !agent.bic().isEmpty()) identifiers.add(agent.headOffice());
-            List<Mark> marks =
-                    identifiers.stream().distinct().map(Mark::inherited).toList();
-            List<UUID> elsewhere =
-                    marks.stream().map(mark -> mark.id("elsewhere")).toList();
-            return ledger.usedAmong(elsewhere, LedgerCalls.NEWEST)
-                    .thenApply(used -> new Rivals(!used.isEmpty(), marks));
-        });
+    /// A decline is for good, so these need new ids. One goes ahead, so that a bank with no room adds little.
+    private static CompletableFuture<Boolean> openAgain(List<Mark> declined, LedgerCalls ledger) {
+        if (declined.isEmpty()) return completedFuture(true);
+        String salt = " " + UUID.randomUUID();
+        return open(List.of(declined.getLast()), salt, ledger)
+                .thenCompose(left -> left.isEmpty() ? open(declined, salt, ledger) : completedFuture(left))
+                .thenApply(List::isEmpty);
+    }
+
+    /// Returns those for which the bank had no room.
+    private static CompletableFuture<List<Mark>> open(List<Mark> marks, String salt, LedgerCalls ledger) {
+        List<Operation> openings = marks.stream()
+                .map(mark -> mark.opening(mark.id("open" + salt), ledger.bank()))
+                .toList();
+        return ledger.certified(openings)
+                .thenApply(answers -> IntStream.range(0, marks.size())
+                        .filter(i -> answers.get(i).reason().equals("quota_exceeded"))
+                        .mapToObj(marks::get)
+                        .toList());
+    }
+
+    /// Whether this bank's directory had the agent at this bank, at the upgrade.
+    static CompletableFuture<Boolean> hasStoodHere(Agent agent, LedgerCalls ledger) {
+        return isNoted(agent, HERE, ledger, LedgerCalls.ANY_HEIGHT);
+    }
+
+    /// Whether it had it at another. That must not be missed by a spare whose index trails.
+    static CompletableFuture<Boolean> hasStoodElsewhere(Agent agent, LedgerCalls ledger) {
+        return isNoted(agent, ELSEWHERE, ledger, LedgerCalls.NEWEST);
+    }
+
+    private static CompletableFuture<Boolean> isNoted(Agent agent, String step, LedgerCalls ledger, long minHeight) {
+        List<UUID> ids = Mark.inheritedBy(agent).stream().map(mark -> mark.id(step)).toList();
+        return ledger.usedAmong(ids, minHeight).thenApply(used -> !used.isEmpty());
     }
 }

@@ -59,7 +59,7 @@ public record Instruction(
     public Instruction atAnotherBank(boolean isPayerKnown) {
         Obstacle found = isPayerKnown ? Obstacle.PAID_BY_ANOTHER_BANK : Obstacle.UNKNOWN_PAYER_BANK;
         return new Instruction(
-                id, content, variants, null, null, amount, deadlineMs, found, firstTwin, identifiers, null);
+                id, content, variants, null, null, amount, deadlineMs, found, firstTwin, identifiers, agent);
     }
 
     /// What asks a bank what has become of this transaction there. It pays nothing.
@@ -69,8 +69,16 @@ public record Instruction(
 
     /// For the bank that answers for it.
     Instruction asOwn() {
-        Obstacle own = obstacle == Obstacle.FOREIGN_ACCOUNT ? Obstacle.DEBTOR_MOVED : obstacle;
-        return new Instruction(id, content, variants, from, to, amount, deadlineMs, own, firstTwin, identifiers, null);
+        return (obstacle == Obstacle.FOREIGN_ACCOUNT || isStandIn() ? with(Obstacle.DEBTOR_MOVED) : this).withoutAgent();
+    }
+
+    /// Whether it only takes the id of another bank's first twin.
+    boolean isStandIn() {
+        return obstacle == Obstacle.PAID_BY_ANOTHER_BANK;
+    }
+
+    Instruction withoutAgent() {
+        return new Instruction(id, content, variants, from, to, amount, deadlineMs, obstacle, firstTwin, identifiers, null);
     }
 
     /// So that [Twins] does not reject it.

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Lookup;
@@ -20,6 +20,7 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 
 /// What settling one request asks of the ledger on the side, all by one deadline.
@@ -56,9 +57,10 @@ final class LedgerCalls {
         return gateway.genesis().roster();
     }
 
-    /// More may have joined.
-    int knownBanks() {
-        return gateway.roster().banks().size();
+    /// False too while this gateway has yet to learn its bank's name.
+    boolean isCalled(String name) {
+        Bank named = gateway.roster().bankNamed(name);
+        return named != null && named.index() == bank();
     }
 
     /// It is no older than this call.
@@ -68,16 +70,23 @@ final class LedgerCalls {
 
     /// Submits operations in this order, and fails unless each gets a certified outcome.
     CompletableFuture<List<Answer>> certified(List<? extends Operation> operations) {
-        return gateway.submit(operations, await, timeLeft())
-                .thenApplyAsync(
-                        answers -> {
-                            List<Answer> all = IntStream.range(0, operations.size())
-                                    .mapToObj(answers::get)
-                                    .toList();
-                            if (all.stream().allMatch(each -> each.status().isCertified())) return all;
-                            throw new UnavailableException("the register of agents could not be written");
-                        },
-                        executor);
+        var all = new ArrayList<Answer>(operations.size());
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        for (int first = 0; first < operations.size(); first += IDS_AT_ONCE) {
+            var some = operations.subList(first, Math.min(first + IDS_AT_ONCE, operations.size()));
+            done = done.thenCompose(_ -> gateway.submit(some, await, timeLeft()))
+                    .thenAcceptAsync(
+                            answers -> {
+                                for (int i = 0; i < some.size(); i++) all.add(requireCertified(answers.get(i)));
+                            },
+                            executor);
+        }
+        return done.thenApply(_ -> all);
+    }
+
+    private static Answer requireCertified(Answer answer) {
+        if (answer.status().isCertified()) return answer;
+        throw new UnavailableException("the register of agents could not be written");
     }
 
     /// An id that this gateway knows needs no node. At a spare, false may be out of date.

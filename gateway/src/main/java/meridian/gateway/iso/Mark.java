@@ -1,6 +1,8 @@
 package meridian.gateway.iso;
 
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.AccountId;
@@ -13,6 +15,9 @@ record Mark(String meaning, Agent agent) {
     /// Far above the numbers that banks count up to.
     private static final long LOWEST_NUMBER = 1L << (AccountId.NUMBER_BITS - 1);
 
+    /// What a bank's first tests of a [Claim] come from. It says nothing.
+    static final Mark TESTER = new Mark("tester", Agent.withBic(""));
+
     /// The bank wants to settle this agent's transactions.
     static Mark claiming(Agent agent) {
         return new Mark("claim", agent);
@@ -21,6 +26,19 @@ record Mark(String meaning, Agent agent) {
     /// The bank may have paid for this identifier before 3.0.0, which claimed nothing.
     static Mark inherited(Agent identifier) {
         return new Mark("inherited", identifier);
+    }
+
+    /// Of every row by which a directory may have found this agent. Any branch may once have been unlisted.
+    static List<Mark> inheritedBy(Agent agent) {
+        return Stream.of(
+                        Agent.withBic(agent.bic()),
+                        Agent.withBic(Identifiers.headOffice(agent.bic())),
+                        Agent.withMemberId(agent.memberId()),
+                        Agent.withMemberId(agent.otherId()))
+                .filter(each -> !each.bic().isEmpty() || !each.memberId().isEmpty())
+                .distinct()
+                .map(Mark::inherited)
+                .toList();
     }
 
     AccountId accountAt(int bank) {

@@ -13,21 +13,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AgentTest {
-    /// `$0` stands for the name of the first founder. The second has the BIC `TESTDEFF`.
+    /// `$0` and `$1` stand for the names of two founders, of which the second has the BIC `TESTDEFF`.
     @ParameterizedTest
     @CsvSource(textBlock = """
-        '',           $0,  '', 0
-        SAVEDEFF,     42,  $0, 0
-        TESTDEFF,     $0,  '', 0
-        TESTDEFF,     '',  '', 1
-        testdeffxxx,  '',  '', 1
-        TESTDEFF123,  '',  '', -1
-        TESTDEFFXXX1, '',  '', -1
-        TESTDEFF,     Oak, '', -1
-        '',           Oak, '', -1
-        '',           '',  '', -1
+        '',           $0,       '', $0
+        SAVEDEFF,     42,       $0, $0
+        TESTDEFF,     $0,       '', $0
+        TESTDEFF,     '',       '', $1
+        testdeffxxx,  '',       '', $1
+        TESTDEFF,     42,       '', $1
+        SAVEDEFF,     bank:Oak, '', Oak
+        TESTDEFF123,  '',       '', null
+        TESTDEFFXXX1, '',       '', null
+        SAVEDEFF,     Oak,      '', null
+        '',           Oak,      '', null
+        '',           '',       '', null
         """)
-    void onlyWhatNoDirectoryOrLaterBankCanChangeNamesAFounder(String bic, String memberId, String otherId, int founder)
+    void onlyWhatNoDirectoryOrLaterBankCanChangeFixesABank(String bic, String memberId, String otherId, String bank)
             throws IOException {
         Roster vector = Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
                 .roster();
@@ -44,6 +46,6 @@ class AgentTest {
                 false);
 
         var agent = new Agent(bic, memberId.replace("$0", first), otherId.replace("$0", first));
-        assertEquals(founder, agent.founderIn(vector.with(second)));
+        assertEquals(bank.replace("$0", first).replace("$1", second.name()), String.valueOf(agent.bankFixedBy(vector.with(second))));
     }
 }

@@ -128,6 +128,16 @@ class MovedDebtorsTest {
         assertEquals("100001.00", cluster.balance("B02-7"));
     }
 
+    @Test
+    void aFirstTwinWhoseDebtorHasMovedIsNotSaidToBePaidByAnotherBank() throws Exception {
+        place(8, "B01");
+        assertSubmits("ACSC", from(8, randomUUID(), "1"));
+
+        place(8, "B03");
+        String stayed = twin(8, "2").replace(agent(8), member("B01")).replace(account("payer"), account("B01-8"));
+        for (int run = 0; run < 2; run++) assertSubmits("PDNG,PDNG", twin(8, "1"), stayed);
+    }
+
     private static void place(int debtor, String bank) throws IOException {
         Files.writeString(
                 cluster.files().dir().resolve("directory.csv"),

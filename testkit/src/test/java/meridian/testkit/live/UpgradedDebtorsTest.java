@@ -56,6 +56,8 @@ class UpgradedDebtorsTest {
                 bic,FFFFDEFF,B01
                 bic,FFFFDEFF123,B04
                 bic,GGGGDEFF,B04
+                bic,HHHHDEFF,B01
+                bic,IIIIDEFF,B01
                 """);
         Files.writeString(old.dir().resolve("directory-changes.csv"), """
                 type,identifier,target
@@ -85,7 +87,8 @@ class UpgradedDebtorsTest {
         "CCCCDEFF, B04",
         "CCCCDEFF, B01",
         "DDDDDEFF, B04",
-        "EEEEDEFF123, B04"
+        "EEEEDEFF123, B04",
+        "FFFFDEFF123, B04"
     })
     void aBankNeitherPaysNorRejectsForAnAgentThatAnotherHadBeforeTheUpgrade(String agent, String bank)
             throws Exception {
@@ -98,8 +101,18 @@ class UpgradedDebtorsTest {
     }
 
     @Test
-    void aBranchThatAlwaysHadItsOwnBankGoesOnPaying() throws Exception {
-        assertEquals(List.of("ACSC"), submit("B04", bic("FFFFDEFF123"), randomUUID()));
+    void aMessageUnderAMistakenRowAtAnotherBankDoesNotStopTheAgentAtItsOwn() throws Exception {
+        UUID id = randomUUID();
+        assertEquals(List.of("PDNG"), submit("B03", bic("HHHHDEFF"), id));
+        assertEquals(List.of("ACSC"), submit("B01", bic("HHHHDEFF"), id));
+    }
+
+    @Test
+    void theFormerBankAnswersForAnAgentThatMovesBeforeItsFirstPaymentSinceTheUpgrade() throws Exception {
+        UUID id = randomUUID();
+        assertEquals(List.of("PDNG"), submit("B04", bic("IIIIDEFF"), id));
+        cluster.run("cancel B01", id).succeeded();
+        assertEquals(List.of("RJCT DS02"), submit("B04", bic("IIIIDEFF"), id));
     }
 
     /// B01 paid this id under 2.0.0.

@@ -1,0 +1,65 @@
+package meridian.gateway.iso;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.client.Await;
+import meridian.client.GatewayState;
+import meridian.client.core.Gateway;
+import meridian.protocol.roster.Bank;
+
+/// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which other banks
+/// rely, and if it is no founder, the [Claim]s to its own name and BIC, before another bank can take them.
+public record FirstMarks(Gateway gateway, Inheritance inheritance) {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+
+    /// Each such attempt leaves declined operations on the ledger.
+    private static final Duration AFTER_A_DECLINE = Duration.ofMinutes(1);
+
+    /// Returns at once, and goes on until they are made or the gateway stops.
+    public void makeSoon() {
+        GatewayState state = gateway.status().state();
+        if (state == GatewayState.STOPPED || state == GatewayState.HALTED) return;
+        if (isFounder() && inheritance.equals(Inheritance.NONE)) return;
+        if (state != GatewayState.WRITING) {
+            tryAgainAfter(LOOK_AGAIN);
+            return;
+        }
+        var ledger = new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
+        var _ = inheritance
+                .recorded(ledger)
+                .thenCompose(isRecorded -> isRecorded && !isFounder() ? claimOwn(ledger) : completedFuture(isRecorded))
+                .whenComplete((isDone, failure) -> {
+                    if (failure != null) tryAgainAfter(LOOK_AGAIN);
+                    else if (!isDone) tryAgainAfter(AFTER_A_DECLINE);
+                });
+    }
+
+    private boolean isFounder() {
+        return gateway.genesis().roster().hasBank(gateway.bank());
+    }
+
+    /// One that is blocked is left to the first message that needs it.
+    private CompletableFuture<Boolean> claimOwn(LedgerCalls ledger) {
+        var register = new AgentRegister(ledger, inheritance);
+        return ledger.confirmedRoster()
+                .thenCompose(roster -> CompletableFuture.allOf(spellingsOf(roster.bank(gateway.bank())).stream()
+                        .map(agent -> register.decide(agent, true))
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenApply(_ -> true);
+    }
+
+    private static List<Agent> spellingsOf(Bank own) {
+        Agent named = Agent.withMemberId(own.name());
+        String bic = own.bic();
+        return bic == null ? List.of(named) : List.of(named, Agent.withBic(bic), new Agent(bic, own.name(), ""));
+    }
+
+    private void tryAgainAfter(Duration pause) {
+        CompletableFuture.delayedExecutor(pause.toMillis(), TimeUnit.MILLISECONDS).execute(this::makeSoon);
+    }
+}

@@ -1,0 +1,129 @@
+package meridian.testkit.live;
+
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.account;
+import static meridian.testkit.iso.IsoDocuments.member;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.transaction;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import meridian.testkit.TestPorts;
+import meridian.transport.process.FolderLock;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Marks that are false, and marks that cannot be made. The numbers are those of `docs/formats/gateway.md`.
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class AgentMarksTest {
+    private static LiveCluster cluster;
+    private static Path dir;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        dir = folder;
+        cluster = LiveCluster.ofFour(dir.resolve("cluster"));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aFalseMarkIsPassedByNamingTheBankOrOnceItsBankIsSuspendedAndDisregarded() throws Exception {
+        cluster.run("account open B04-234450231810466").succeeded();
+        String held = payment(member("021000021"));
+        assertEquals("PDNG", submit("021000021", "B01", held));
+        assertEquals("ACSC", submit("021000021", "B01", payment(member("021000021") + "<Othr><Id>bank:B01</Id></Othr>")));
+
+        enact("suspend B04");
+        assertEquals("PDNG", submit("021000021", "B01", held));
+        cluster.run("cancel B01 b217172d-9867-899f-93f7-7fecd7bf70ed").succeeded();
+        enact("reinstate B04");
+        assertEquals("PDNG", submit("021000021", "B01", held));
+        enact("suspend B04");
+        assertEquals("ACSC", submit("021000021", "B01", held));
+        enact("reinstate B04");
+    }
+
+    @Test
+    void noOtherBankPaysWhatNamesOneThatHasYetToJoin() throws Exception {
+        assertEquals("PDNG", submit("EARLY", "B01", payment(member("EARLY") + "<Othr><Id>bank:Oak</Id></Othr>")));
+    }
+
+    @Test
+    void aBankThatHadNoRoomAtItsUpgradeMarksItsAgentsOnceItHas() throws Exception {
+        enact("set accounts_per_bank 100");
+        cluster.kill("gateway-1");
+        Files.delete(cluster.files().dir().resolve("gateway-1/data/B02").resolve(FolderLock.FORMAT));
+        list("member,OLD,B02\nmember,NEW,B02");
+        cluster.run("start gateway-1").succeeded();
+        String waiting = payment(member("NEW"));
+        assertEquals("PDNG", submit("NEW", "B02", waiting));
+
+        enact("set accounts_per_bank 20000000");
+        assertEquals("ACSC", submit("NEW", "B02", waiting));
+        assertEquals("PDNG", submit("OLD", "B03", payment(member("OLD"))));
+    }
+
+    /// It comes last, since five banks need a fourth approval.
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aBankThatJoinsClaimsItsNameBeforeAnyMessageNeedsIt() throws Exception {
+        Path oak = dir.resolve("Oak");
+        int port = TestPorts.freeBase();
+        runIn(oak, "genesis describe --bank Oak --node watcher-Oak=127.0.0.1:" + port);
+        enact("admit " + oak.resolve("Oak.bank.json"));
+        cluster.run("roster export", dir.resolve("roster.json")).succeeded();
+        runIn(
+                oak,
+                "genesis join --genesis %s --opening-balances %s --roster %s --gateway-port %d"
+                        .formatted(
+                                cluster.files().genesisFile(),
+                                cluster.files().dir().resolve("opening.balances"),
+                                dir.resolve("roster.json"),
+                                port + 2));
+
+        try (var joined = LiveCluster.reopen(oak)) {
+            LiveCluster.eventually("Oak has its mark", () -> joined.run("balance Oak-165712533384875").exitCode() == 0);
+            cluster.run("account open B04-165712533384875").succeeded();
+            String message = pacs008("joined", transaction(randomUUID(), "Oak-1", "B02-1", "1"));
+            assertEquals(List.of("RJCT AC02"), statuses(Messages.reportOn(joined, dir, message)));
+        }
+    }
+
+    private static void runIn(Path folder, String words) throws Exception {
+        Launcher.run((Object[]) (words + " --dir " + folder).split(" ", -1)).succeeded();
+    }
+
+    private static void enact(String change) throws Exception {
+        Path proposal = dir.resolve(randomUUID() + ".json");
+        cluster.run("propose " + change + " --out", proposal).succeeded();
+        for (String bank : List.of("B01", "B02", "B03")) cluster.run("approve --bank " + bank, proposal).succeeded();
+        cluster.run("enact", proposal).succeeded();
+    }
+
+    private static String payment(String agent) {
+        return transaction(randomUUID(), "B01-1", "B02-2", "1")
+                .replace(member("B01"), agent)
+                .replace(account("B01-1"), account("payer"));
+    }
+
+    private static void list(String rows) throws Exception {
+        Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + rows + "\n");
+    }
+
+    private static String submit(String agent, String bank, String payment) throws Exception {
+        list("member," + agent + "," + bank + "\naccount,payer," + bank + "-1");
+        return statuses(Messages.reportOn(cluster, dir, pacs008("marks", payment))).getFirst();
+    }
+}
