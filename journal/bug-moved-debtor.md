@@ -17,7 +17,7 @@ message and the genesis, or be on the ledger.
 
 The key is the `Agent`: the three identifiers of `DbtrAgt` as the message spells them, normalised as the content is. No
 directory or roster goes into it. An agent that has a founder's name or BIC is that founder's, and one with `bank:NAME` is that bank's. Any other belongs to the one bank that
-wins a `Claim`: it opens an empty account whose number is a hash of the agent, and then sends each other bank's account of
+wins it by `Claims`: it opens an empty account whose number is a hash of the agent, and then sends each other bank's account of
 that number a transfer that cannot be covered. `unknown_payee` from all of them wins. This needs no new rule, so it works
 on every ledger at once, and old blocks replay as before. The `Settler` applies it, so it covers `/v1/pacs.008`,
 `submit` and a spare alike. A bank that does not hold the agent uses no id up, and reports no rejection.
@@ -54,9 +54,10 @@ bank's gateway upgrades its folder with that row before the new bank claims.
 **Still open** is the case in which neither holds, as when the agent moved under 2.0.0 and every directory has forgotten it,
 or the former bank's gateway starts only after the new bank has claimed
 (`UpgradedDebtorsTest.norDoesItPayIfNoDirectoryHadTheFormerBankAtTheUpgrade`). 2.0.0 would have paid that resend again too.
-Only the former bank's ids and the old blocks know of the payment, and the new bank may read neither. A cure needs an index
-of all banks' old ids at the nodes, with proofs of absence, from blocks that may be pruned. Or it holds back every agent
-that does not name a founder, on every upgraded ledger and for ever. Neither was built.
+Only the former bank's ids and the old blocks know of the payment, and a gateway can ask for neither. An operator can, by
+`export transfers` at a node that has kept those blocks. A cure needs an index of all banks' old ids at the nodes, with proofs of absence,
+or every bank to publish its old ids at the upgrade. Or it holds back every agent that does not name its bank, on every upgraded ledger and
+for ever. So it is a cost and no impossibility, and none of these was built. What an earlier release rejected is likewise final only at that bank.
 
 **Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `AgentMarksTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
 
@@ -65,6 +66,7 @@ that does not name a founder, on every upgraded ledger and for ever. Neither was
 - An agent that moves must add its new bank's name to its messages, for good.
 - An agent's first payment waits for three more certificates and some confirmed reads. It adds one account, and up to six declined
   transfers for each other bank. Each later request looks one id up for each agent. A founder's name costs nothing.
+- Every spelling is an agent, so a sender that varies an unlisted member id beside a BIC that is no founder's uses up its bank's accounts.
 - An upgrade adds up to two operations for each agent's row, and one more, at each bank. A branch that is at another bank than
   its head office must then name its bank.
 - A lying bank [can hold back](bug-false-marks.md) an agent that is not yet claimed.

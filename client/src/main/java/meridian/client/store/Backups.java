@@ -54,7 +54,7 @@ public final class Backups {
     /// Checks a backup, and puts its index in place of that of a stopped gateway. Evidence is added, never removed.
     public static IndexSummary restore(Path backup, Path data, Hash ledger, int bank) {
         IndexSummary summary = check(backup, ledger, bank);
-        boolean isNew = !Files.exists(data.resolve(FolderLock.FILE_NAME));
+        boolean isNew = !Files.exists(data.resolve(RocksStore.INDEX));
         try (var lock = FolderLock.acquire(data)) {
             // A gateway would otherwise take the folder for one that an earlier release has run on.
             if (isNew) lock.upgraded();

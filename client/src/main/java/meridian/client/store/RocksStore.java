@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// @param refill may put an index in the folder, and runs only if that has none with anything in it
     static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank, Work refill) {
         FolderLock lock = FolderLock.acquire(folder);
+        // An index with no mark beside it is taken for an earlier release's.
+        if (!Files.exists(folder.resolve(INDEX))) lock.upgraded();
         try {
             IdTable table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
             if (table.summary().isEmpty()) {

@@ -1,7 +1,6 @@
 package meridian.gateway.iso;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +13,13 @@ import java.util.stream.Gatherers;
 ///
 /// Ids belong to banks, and a directory is each bank's own and can change. So the bank of a transaction follows from
 /// its [Agent] and from what never changes: it is the bank that the spelling fixes, or else the one bank that has won
-/// a [Claim] to it. `journal/bug-moved-debtor.md` has the argument.
+/// it by [Claims]. `journal/bug-moved-debtor.md` has the argument.
 final class AgentRegister {
     private static final int CLAIMS_AT_ONCE = 256;
 
     private final LedgerCalls ledger;
     private final Inheritance inheritance;
-    private final Map<Agent, Claim.Result> results = new ConcurrentHashMap<>();
+    private final Map<Agent, Claims.Result> results = new ConcurrentHashMap<>();
 
     AgentRegister(LedgerCalls ledger, Inheritance inheritance) {
         this.ledger = ledger;
@@ -35,40 +34,53 @@ final class AgentRegister {
         for (Instruction each : instructions) {
             if (each.agent() != null) isWanted.merge(each.agent(), takesId.test(each) && !each.isStandIn(), Boolean::logicalOr);
         }
-        CompletableFuture<Void> done = CompletableFuture.allOf();
-        for (List<Agent> some : isWanted.keySet().stream()
-                .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
-                .toList()) {
-            done = done.thenCompose(_ -> CompletableFuture.allOf(some.stream()
-                    .map(agent -> decide(agent, Boolean.TRUE.equals(isWanted.get(agent)))
-                            .thenAccept(result -> results.put(agent, result)))
-                    .toArray(CompletableFuture<?>[]::new)));
-        }
-        return done.thenApply(
-                _ -> instructions.stream().map(each -> guarded(each, takesId)).toList());
+        return decide(isWanted).thenApply(_ -> instructions.stream().map(each -> guarded(each, takesId)).toList());
     }
 
-    /// A bank that had the agent before the upgrade claims it for a mere question too, since it answers for what it
+    CompletableFuture<Void> decide(Map<Agent, Boolean> isWanted) {
+        var open = new ArrayList<Agent>();
+        for (Agent agent : isWanted.keySet()) {
+            String fixed = agent.bankFixedBy(ledger.founders());
+            if (fixed == null) open.add(agent);
+            else results.put(agent, ledger.isCalled(fixed) ? Claims.Result.WON : Claims.Result.LOST);
+        }
+        return ledger.knownAmong(open.stream().map(Claims::victoryOf).toList()).thenCompose(victories -> {
+            var left = new ArrayList<Agent>();
+            for (Agent agent : open) {
+                if (victories.contains(Claims.victoryOf(agent))) results.put(agent, Claims.Result.WON);
+                else left.add(agent);
+            }
+            return left.isEmpty() ? CompletableFuture.allOf() : claim(left, agent -> Boolean.TRUE.equals(isWanted.get(agent)));
+        });
+    }
+
+    /// A bank that had an agent before the upgrade claims it for a mere question too, since it answers for what it
     /// settled then.
-    CompletableFuture<Claim.Result> decide(Agent agent, boolean isWanted) {
-        String fixed = agent.bankFixedBy(ledger.founders());
-        if (fixed != null) return completedFuture(ledger.isCalled(fixed) ? Claim.Result.WON : Claim.Result.LOST);
-        return ledger.isUsed(Claim.victoryOf(agent)).thenCompose(hasWon -> {
-            if (hasWon) return completedFuture(Claim.Result.WON);
-            return inheritance.recorded(ledger).thenCompose(isRecorded -> {
-                if (!isRecorded) return completedFuture(Claim.Result.BLOCKED);
-                return (isWanted ? completedFuture(true) : Inheritance.hasStoodHere(agent, ledger))
-                        .thenCompose(claims -> claims ? new Claim(ledger, agent).make() : completedFuture(Claim.Result.LOST));
+    private CompletableFuture<Void> claim(List<Agent> agents, Predicate<Agent> isWanted) {
+        return inheritance.recorded(ledger).thenCompose(isRecorded -> {
+            if (!isRecorded) {
+                agents.forEach(agent -> results.put(agent, Claims.Result.BLOCKED));
+                return CompletableFuture.allOf();
+            }
+            return Inheritance.thatStoodHere(agents.stream().filter(isWanted.negate()).toList(), ledger).thenCompose(old -> {
+                CompletableFuture<Void> done = CompletableFuture.allOf();
+                for (List<Agent> some : agents.stream()
+                        .filter(isWanted.or(old::contains))
+                        .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
+                        .toList()) {
+                    done = done.thenCompose(_ -> new Claims(ledger, results).make(some));
+                }
+                return done;
             });
         });
     }
 
     private Instruction guarded(Instruction sent, Predicate<Instruction> takesId) {
         if (sent.agent() == null) return sent;
-        Claim.Result result = results.get(sent.agent());
-        if (result == Claim.Result.WON) return sent.asOwn();
+        Claims.Result result = results.get(sent.agent());
+        if (result == Claims.Result.WON) return sent.asOwn();
         if (sent.isStandIn()) return sent.withoutAgent();
-        Obstacle why = result == Claim.Result.BLOCKED ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.ASK_FORMER_BANK;
+        Obstacle why = result == Claims.Result.BLOCKED ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.ASK_FORMER_BANK;
         return (takesId.test(sent) ? sent.asQuestion(why) : sent).apartFromEarlierTwins();
     }
 }

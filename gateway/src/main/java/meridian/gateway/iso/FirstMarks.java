@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,7 @@ import meridian.client.core.Gateway;
 import meridian.protocol.roster.Bank;
 
 /// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which other banks
-/// rely, and if it is no founder, the [Claim]s to its own name and BIC, before another bank can take them.
+/// rely, and if it is no founder, the [Claims] to its own name and BIC, before another bank can take them.
 public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
@@ -47,9 +48,7 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private CompletableFuture<Boolean> claimOwn(LedgerCalls ledger) {
         var register = new AgentRegister(ledger, inheritance);
         return ledger.confirmedRoster()
-                .thenCompose(roster -> CompletableFuture.allOf(spellingsOf(roster.bank(gateway.bank())).stream()
-                        .map(agent -> register.decide(agent, true))
-                        .toArray(CompletableFuture<?>[]::new)))
+                .thenCompose(roster -> register.decide(spellingsOf(roster.bank(gateway.bank())).stream().collect(toMap(agent -> agent, _ -> true))))
                 .thenApply(_ -> true);
     }
 

@@ -1,16 +1,19 @@
 package meridian.gateway.iso;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.roster.Roster;
 import meridian.transport.process.DurableFiles;
@@ -18,7 +21,7 @@ import meridian.transport.process.FolderLock;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
-/// Releases before 3.0.0 made no [Claim], and paid at whichever bank the directory gave. So at the upgrade each bank
+/// Releases before 3.0.0 made no [Claims], and paid at whichever bank the directory gave. So at the upgrade each bank
 /// puts its directory's agents on the ledger, once: a [Mark] for each identifier that has stood for it, and a cancelled
 /// id for each that has stood for another bank, which may never run a gateway again. Both defeat a claim.
 public final class Inheritance {
@@ -26,6 +29,7 @@ public final class Inheritance {
     public static final Inheritance NONE = new Inheritance(null);
 
     private static final System.Logger LOG = System.getLogger(Inheritance.class.getName());
+    private static final String INDEX = "index";
     private static final String NOTE = "upgraded";
     private static final UUID RECORDED = Mark.inherited(Agent.withBic("")).id("recorded");
     private static final String HERE = "here";
@@ -40,11 +44,12 @@ public final class Inheritance {
         this.listings = listings;
     }
 
-    /// Call it before the bank's data folder is opened, which hides who wrote it.
+    /// Call it before the bank's data folder is opened, which hides who wrote it. This release marks a folder
+    /// before it makes an index there.
     public static Inheritance in(Path folder, DirectoryFile directory) {
         Path note = folder.resolve(NOTE);
         try {
-            if (Files.exists(folder.resolve(FolderLock.FILE_NAME)) && !Files.exists(folder.resolve(FolderLock.FORMAT)))
+            if (Files.exists(folder.resolve(INDEX)) && !Files.exists(folder.resolve(FolderLock.FORMAT)))
                 DurableFiles.replace(note, new byte[0]);
         } catch (IOException e) {
             throw new StartupException("bad_data_folder", "cannot use " + folder + ": " + e);
@@ -58,8 +63,8 @@ public final class Inheritance {
     CompletableFuture<Boolean> recorded(LedgerCalls ledger) {
         Function<Roster, List<Listing>> source = listings;
         if (source == null) return completedFuture(true);
-        return ledger.isUsed(RECORDED)
-                .thenCompose(is -> is
+        return ledger.knownAmong(List.of(RECORDED))
+                .thenCompose(used -> used.contains(RECORDED)
                         ? completedFuture(true)
                         : ledger.confirmedRoster().thenCompose(roster -> record(source.apply(roster), roster, ledger)));
     }
@@ -110,18 +115,19 @@ public final class Inheritance {
                         .toList());
     }
 
-    /// Whether this bank's directory had the agent at this bank, at the upgrade.
-    static CompletableFuture<Boolean> hasStoodHere(Agent agent, LedgerCalls ledger) {
-        return isNoted(agent, HERE, ledger, LedgerCalls.ANY_HEIGHT);
+    /// The agents that this bank's directory had at this bank, at the upgrade.
+    static CompletableFuture<Set<Agent>> thatStoodHere(List<Agent> agents, LedgerCalls ledger) {
+        return noted(agents, HERE, ledger, LedgerCalls.ANY_HEIGHT);
     }
 
-    /// Whether it had it at another. That must not be missed by a spare whose index trails.
-    static CompletableFuture<Boolean> hasStoodElsewhere(Agent agent, LedgerCalls ledger) {
-        return isNoted(agent, ELSEWHERE, ledger, LedgerCalls.NEWEST);
+    /// Those that it had at another. None must be missed by a spare whose index trails.
+    static CompletableFuture<Set<Agent>> thatStoodElsewhere(List<Agent> agents, LedgerCalls ledger) {
+        return noted(agents, ELSEWHERE, ledger, LedgerCalls.NEWEST);
     }
 
-    private static CompletableFuture<Boolean> isNoted(Agent agent, String step, LedgerCalls ledger, long minHeight) {
-        List<UUID> ids = Mark.inheritedBy(agent).stream().map(mark -> mark.id(step)).toList();
-        return ledger.usedAmong(ids, minHeight).thenApply(used -> !used.isEmpty());
+    private static CompletableFuture<Set<Agent>> noted(List<Agent> agents, String step, LedgerCalls ledger, long minHeight) {
+        Function<Agent, Stream<UUID>> ids = agent -> Mark.inheritedBy(agent).stream().map(mark -> mark.id(step));
+        return ledger.usedAmong(agents.stream().flatMap(ids).toList(), minHeight)
+                .thenApply(used -> agents.stream().filter(agent -> ids.apply(agent).anyMatch(used::contains)).collect(toSet()));
     }
 }

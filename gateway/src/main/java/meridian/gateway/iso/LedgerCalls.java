@@ -89,14 +89,12 @@ final class LedgerCalls {
         throw new UnavailableException("the register of agents could not be written");
     }
 
-    /// An id that this gateway knows needs no node. At a spare, false may be out of date.
-    CompletableFuture<Boolean> isUsed(UUID id) {
-        return gateway.known(id, timeLeft())
+    /// The used ones, though a spare may miss the latest. A single id that this gateway knows needs no node.
+    CompletableFuture<Set<UUID>> knownAmong(List<UUID> ids) {
+        if (ids.size() != 1) return usedAmong(ids, ANY_HEIGHT);
+        return gateway.known(ids.getFirst(), timeLeft())
                 .thenComposeAsync(
-                        known -> known.isPresent()
-                                ? completedFuture(true)
-                                : usedAmong(List.of(id), ANY_HEIGHT).thenApply(used -> !used.isEmpty()),
-                        executor);
+                        known -> known.isPresent() ? completedFuture(Set.copyOf(ids)) : usedAmong(ids, ANY_HEIGHT), executor);
     }
 
     Duration timeLeft() {

@@ -15,7 +15,7 @@ record Mark(String meaning, Agent agent) {
     /// Far above the numbers that banks count up to.
     private static final long LOWEST_NUMBER = 1L << (AccountId.NUMBER_BITS - 1);
 
-    /// What a bank's first tests of a [Claim] come from. It says nothing.
+    /// What a bank's first tests of a claim come from. It says nothing.
     static final Mark TESTER = new Mark("tester", Agent.withBic(""));
 
     /// The bank wants to settle this agent's transactions.

@@ -26,7 +26,7 @@ public enum Obstacle {
     DEBTOR_MOVED(0, "", false),
     /// The directory has its debtor at this bank, and by the [AgentRegister] another may have paid it.
     ASK_FORMER_BANK(0, "", false),
-    /// This bank cannot make a [Claim] to its debtor's agent.
+    /// This bank cannot make a claim to its debtor's agent.
     AGENT_NOT_REGISTERED(0, "", false),
     NOT_YET_DUE(0, "", false),
     CONTROL_SUM_MISMATCH(9, "AM10", false),

@@ -1,22 +1,26 @@
 package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
+import static java.util.stream.Collectors.joining;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
-import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
@@ -29,6 +33,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// Whatever the directories say, one bank alone pays or rejects a pacs.008. Each test has an agent and a payee of its
 /// own.
 class OneBankPerMessageTest {
+    private static final String HELD = "PDNG ask_former_bank";
+    private static final String UNKNOWN = "PDNG unknown_payer_bank";
+
     private static SmallLedger ledger;
     private static Path directory;
 
@@ -55,7 +62,7 @@ class OneBankPerMessageTest {
         }
         ledger.start(GATEWAY);
         load("member,SAVINGS,B03");
-        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of(HELD), send("B03", message));
         assertEquals(List.of("ACSC"), send("B01", message));
         assertEquals("1001.00", balance("B02-1"));
     }
@@ -77,8 +84,8 @@ class OneBankPerMessageTest {
         assertEquals(List.of("ACSC"), send("B01", message));
 
         load(after.replace(';', '\n'));
-        assertEquals(List.of("PDNG"), send("B03", message));
-        assertEquals(List.of("PDNG"), send("B03", message.replace(account("payer"), account("unlisted"))));
+        assertEquals(List.of(HELD), send("B03", message));
+        assertEquals(List.of(HELD), send("B03", message.replace(account("payer"), account("unlisted"))));
         assertEquals(List.of("ACSC"), send("B01", message));
         assertEquals("1001.00", balance("B02-" + payee));
     }
@@ -88,7 +95,7 @@ class OneBankPerMessageTest {
         String message = message(member("Cr\u00e9dit"), 7);
         load("member,Cr\u00e9dit,B01\nmember,Cre\u0301dit,B03");
         assertEquals(List.of("ACSC"), send("B01", message));
-        assertEquals(List.of("PDNG"), send("B03", message.replace("\u00e9", "e\u0301")));
+        assertEquals(List.of(HELD), send("B03", message.replace("\u00e9", "e\u0301")));
     }
 
     @Test
@@ -105,7 +112,7 @@ class OneBankPerMessageTest {
         assertEquals(List.of("RJCT AC02"), send("B01", message));
 
         load("member,REJECTED,B03\naccount,late,B03-9");
-        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of(HELD), send("B03", message));
         assertEquals("1000.00", balance("B02-9"));
     }
 
@@ -119,9 +126,9 @@ class OneBankPerMessageTest {
         UUID id = randomUUID();
         String message = message(id, member("FLAWED"), 14).replace("EUR", currency);
         load("member,FLAWED,B03");
-        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of(HELD), send("B03", message));
         load("");
-        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of(UNKNOWN), send("B03", message));
         assertEquals(
                 404,
                 ledger.asBank("B03", "/v1/transfers/" + id + "?timeout_ms=60000", null)
@@ -131,6 +138,10 @@ class OneBankPerMessageTest {
     @Test
     void aMistakenRowThatWasLoadedLeavesNoTrace() throws Exception {
         load("member,MISTAKEN,B01");
+        ledger.stop(GATEWAY);
+        Files.writeString(directory, "type,identifier,target\nmember,MISTAKEN,Oak\n");
+        ledger.start(GATEWAY);
+        assertEquals(List.of(UNKNOWN), send("B03", message(member("MISTAKEN"), 10)));
         load("member,MISTAKEN,B03");
         assertEquals(List.of("ACSC"), send("B03", message(member("MISTAKEN"), 10)));
     }
@@ -145,7 +156,7 @@ class OneBankPerMessageTest {
         load("");
         assertEquals(
                 "cancelled", post("B03", "/v1/transfers/" + id + "/cancel", "").field("status"));
-        assertEquals(List.of("PDNG"), send("B03", message));
+        assertEquals(List.of(UNKNOWN), send("B03", message));
     }
 
     @Test
@@ -169,6 +180,20 @@ class OneBankPerMessageTest {
             }
         }
         assertEquals(1000 + rounds + ".00", balance("B02-12"));
+    }
+
+    @Test
+    void aMessageOfManyNewAgentsIsPaidWhereTheyAreNotTaken() throws Exception {
+        load("member,M299,B03");
+        assertEquals(List.of("ACSC"), send("B03", message(member("M299"), 15)));
+
+        load(IntStream.range(0, 600).mapToObj(n -> "member,M" + n + ",B01").collect(joining("\n")));
+        String[] all = IntStream.range(0, 600)
+                .mapToObj(n -> transaction(randomUUID(), "B01-15", "B02-15", "0.01").replace(member("B01"), member("M" + n)))
+                .toArray(String[]::new);
+        var expected = new ArrayList<>(Collections.nCopies(600, "ACSC"));
+        expected.set(299, HELD);
+        assertEquals(expected, send("B01", pacs008("many", all)));
     }
 
     /// The number is that of `docs/formats/gateway.md`, and ledgers hold such for ever.
@@ -210,7 +235,7 @@ class OneBankPerMessageTest {
     }
 
     private static List<String> send(String bank, String message) throws Exception {
-        return statuses(post(bank, "/v1/pacs.008", message).text());
+        return statusesWithReasons(post(bank, "/v1/pacs.008", message).text());
     }
 
     private static Answer post(String bank, String path, String body) throws Exception {

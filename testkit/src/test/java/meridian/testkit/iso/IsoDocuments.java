@@ -55,6 +55,12 @@ public final class IsoDocuments {
         return select(pacs002, "pacs.002.001.10", "//TxInfAndSts", "concat(TxSts, ' ', StsRsnInf/Rsn/Cd)");
     }
 
+    /// The same with the reason of each that is pending, such as `PDNG ask_former_bank`.
+    public static List<String> statusesWithReasons(String pacs002) throws Exception {
+        String value = "concat(TxSts, ' ', StsRsnInf/Rsn/Cd, self::*[TxSts = 'PDNG']/StsRsnInf/AddtlInf)";
+        return select(pacs002, "pacs.002.001.10", "//TxInfAndSts", value);
+    }
+
     /// The value of an expression at each of some nodes. It first validates the document, where the schemas are
     /// beside the checkout.
     public static List<String> select(String document, String schema, String nodes, String value) throws Exception {

@@ -4,7 +4,7 @@ import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
-import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -42,14 +42,14 @@ class AgentMarksTest {
     void aFalseMarkIsPassedByNamingTheBankOrOnceItsBankIsSuspendedAndDisregarded() throws Exception {
         cluster.run("account open B04-234450231810466").succeeded();
         String held = payment(member("021000021"));
-        assertEquals("PDNG", submit("021000021", "B01", held));
+        assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         assertEquals("ACSC", submit("021000021", "B01", payment(member("021000021") + "<Othr><Id>bank:B01</Id></Othr>")));
 
         enact("suspend B04");
-        assertEquals("PDNG", submit("021000021", "B01", held));
+        assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         cluster.run("cancel B01 b217172d-9867-899f-93f7-7fecd7bf70ed").succeeded();
         enact("reinstate B04");
-        assertEquals("PDNG", submit("021000021", "B01", held));
+        assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         enact("suspend B04");
         assertEquals("ACSC", submit("021000021", "B01", held));
         enact("reinstate B04");
@@ -57,7 +57,7 @@ class AgentMarksTest {
 
     @Test
     void noOtherBankPaysWhatNamesOneThatHasYetToJoin() throws Exception {
-        assertEquals("PDNG", submit("EARLY", "B01", payment(member("EARLY") + "<Othr><Id>bank:Oak</Id></Othr>")));
+        assertEquals("PDNG ask_former_bank", submit("EARLY", "B01", payment(member("EARLY") + "<Othr><Id>bank:Oak</Id></Othr>")));
     }
 
     @Test
@@ -68,17 +68,17 @@ class AgentMarksTest {
         list("member,OLD,B02\nmember,NEW,B02");
         cluster.run("start gateway-1").succeeded();
         String waiting = payment(member("NEW"));
-        assertEquals("PDNG", submit("NEW", "B02", waiting));
+        assertEquals("PDNG agent_not_registered", submit("NEW", "B02", waiting));
 
         enact("set accounts_per_bank 20000000");
         assertEquals("ACSC", submit("NEW", "B02", waiting));
-        assertEquals("PDNG", submit("OLD", "B03", payment(member("OLD"))));
+        assertEquals("PDNG debtor_moved", submit("OLD", "B03", payment(member("OLD"))));
     }
 
     /// It comes last, since five banks need a fourth approval.
     @Test
     @Order(Integer.MAX_VALUE)
-    void aBankThatJoinsClaimsItsNameBeforeAnyMessageNeedsIt() throws Exception {
+    void aBankThatJoinsClaimsItsNameUnaskedAndIsARivalLikeAnyOther() throws Exception {
         Path oak = dir.resolve("Oak");
         int port = TestPorts.freeBase();
         runIn(oak, "genesis describe --bank Oak --node watcher-Oak=127.0.0.1:" + port);
@@ -96,8 +96,15 @@ class AgentMarksTest {
         try (var joined = LiveCluster.reopen(oak)) {
             LiveCluster.eventually("Oak has its mark", () -> joined.run("balance Oak-165712533384875").exitCode() == 0);
             cluster.run("account open B04-165712533384875").succeeded();
+            String early = payment(member("TAKEN"));
+            list("member,TAKEN,Oak");
+            Files.copy(cluster.files().dir().resolve("directory.csv"), oak.resolve("directory.csv"));
+            String atOak = pacs008("taken", early.replace(account("payer"), account("Oak-1")));
+            assertEquals(List.of("RJCT AC02"), statusesWithReasons(Messages.reportOn(joined, dir, atOak)));
+            assertEquals("PDNG ask_former_bank", submit("TAKEN", "B01", early));
+
             String message = pacs008("joined", transaction(randomUUID(), "Oak-1", "B02-1", "1"));
-            assertEquals(List.of("RJCT AC02"), statuses(Messages.reportOn(joined, dir, message)));
+            assertEquals(List.of("RJCT AC02"), statusesWithReasons(Messages.reportOn(joined, dir, message)));
         }
     }
 
@@ -124,6 +131,6 @@ class AgentMarksTest {
 
     private static String submit(String agent, String bank, String payment) throws Exception {
         list("member," + agent + "," + bank + "\naccount,payer," + bank + "-1");
-        return statuses(Messages.reportOn(cluster, dir, pacs008("marks", payment))).getFirst();
+        return statusesWithReasons(Messages.reportOn(cluster, dir, pacs008("marks", payment))).getFirst();
     }
 }

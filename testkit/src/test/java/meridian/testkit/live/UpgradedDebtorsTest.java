@@ -6,7 +6,7 @@ import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
-import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -81,21 +81,21 @@ class UpgradedDebtorsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "AAAADEFF, B03",
-        "AAAADEFF123, B03",
-        "BBBBDEFF, B04",
-        "CCCCDEFF, B04",
-        "CCCCDEFF, B01",
-        "DDDDDEFF, B04",
-        "EEEEDEFF123, B04",
-        "FFFFDEFF123, B04"
+        "AAAADEFF, B03, debtor_moved",
+        "AAAADEFF123, B03, debtor_moved",
+        "BBBBDEFF, B04, ask_former_bank",
+        "CCCCDEFF, B04, ask_former_bank",
+        "CCCCDEFF, B01, ask_former_bank",
+        "DDDDDEFF, B04, ask_former_bank",
+        "EEEEDEFF123, B04, ask_former_bank",
+        "FFFFDEFF123, B04, ask_former_bank"
     })
-    void aBankNeitherPaysNorRejectsForAnAgentThatAnotherHadBeforeTheUpgrade(String agent, String bank)
+    void aBankNeitherPaysNorRejectsForAnAgentThatAnotherHadBeforeTheUpgrade(String agent, String bank, String reason)
             throws Exception {
         UUID id = randomUUID();
-        assertEquals(List.of("PDNG"), submit(bank, bic(agent), id));
+        assertEquals(List.of("PDNG " + reason), submit(bank, bic(agent), id));
         cluster.run("cancel", bank, id).succeeded();
-        assertEquals(List.of("PDNG"), submit(bank, bic(agent), id));
+        assertEquals(List.of("PDNG " + reason), submit(bank, bic(agent), id));
 
         assertEquals(List.of("ACSC"), submit(bank, bic(agent) + member(bank), randomUUID()));
     }
@@ -103,14 +103,14 @@ class UpgradedDebtorsTest {
     @Test
     void aMessageUnderAMistakenRowAtAnotherBankDoesNotStopTheAgentAtItsOwn() throws Exception {
         UUID id = randomUUID();
-        assertEquals(List.of("PDNG"), submit("B03", bic("HHHHDEFF"), id));
+        assertEquals(List.of("PDNG debtor_moved"), submit("B03", bic("HHHHDEFF"), id));
         assertEquals(List.of("ACSC"), submit("B01", bic("HHHHDEFF"), id));
     }
 
     @Test
     void theFormerBankAnswersForAnAgentThatMovesBeforeItsFirstPaymentSinceTheUpgrade() throws Exception {
         UUID id = randomUUID();
-        assertEquals(List.of("PDNG"), submit("B04", bic("IIIIDEFF"), id));
+        assertEquals(List.of("PDNG debtor_moved"), submit("B04", bic("IIIIDEFF"), id));
         cluster.run("cancel B01", id).succeeded();
         assertEquals(List.of("RJCT DS02"), submit("B04", bic("IIIIDEFF"), id));
     }
@@ -134,6 +134,6 @@ class UpgradedDebtorsTest {
         String payment = transaction(id, "B01-1", "B02-2", "1250")
                 .replace(member("B01"), agent)
                 .replace(account("B01-1"), account("payer"));
-        return statuses(Messages.reportOn(cluster, dir, pacs008("upgraded", payment)));
+        return statusesWithReasons(Messages.reportOn(cluster, dir, pacs008("upgraded", payment)));
     }
 }
