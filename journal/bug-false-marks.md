@@ -20,3 +20,4 @@ its agents are the ones that move.
 **Test.** `AgentMarksTest` and `AgentTest`.
 
 **What remains.** Until those two steps are taken, a liar holds back any agent that it marked before its bank claimed it. No money moves wrongly.
+`AgentMarksTest.noBankHoldsBackAnothersPayment` is a known bug.

@@ -32,9 +32,13 @@ final class AgentRegister {
     CompletableFuture<List<Instruction>> guarded(List<Instruction> instructions, Predicate<Instruction> takesId) {
         var isWanted = new LinkedHashMap<Agent, Boolean>();
         for (Instruction each : instructions) {
-            if (each.agent() != null) isWanted.merge(each.agent(), takesId.test(each) && !each.isStandIn(), Boolean::logicalOr);
+            if (each.agent() != null)
+                isWanted.merge(each.agent(), takesId.test(each) && !each.isStandIn(), Boolean::logicalOr);
         }
-        return decide(isWanted).thenApply(_ -> instructions.stream().map(each -> guarded(each, takesId)).toList());
+        return decide(isWanted)
+                .thenApply(_ -> instructions.stream()
+                        .map(each -> guarded(each, takesId))
+                        .toList());
     }
 
     CompletableFuture<Void> decide(Map<Agent, Boolean> isWanted) {
@@ -50,7 +54,9 @@ final class AgentRegister {
                 if (victories.contains(Claims.victoryOf(agent))) results.put(agent, Claims.Result.WON);
                 else left.add(agent);
             }
-            return left.isEmpty() ? CompletableFuture.allOf() : claim(left, agent -> Boolean.TRUE.equals(isWanted.get(agent)));
+            return left.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : claim(left, agent -> Boolean.TRUE.equals(isWanted.get(agent)));
         });
     }
 
@@ -62,16 +68,18 @@ final class AgentRegister {
                 agents.forEach(agent -> results.put(agent, Claims.Result.BLOCKED));
                 return CompletableFuture.allOf();
             }
-            return Inheritance.thatStoodHere(agents.stream().filter(isWanted.negate()).toList(), ledger).thenCompose(old -> {
-                CompletableFuture<Void> done = CompletableFuture.allOf();
-                for (List<Agent> some : agents.stream()
-                        .filter(isWanted.or(old::contains))
-                        .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
-                        .toList()) {
-                    done = done.thenCompose(_ -> new Claims(ledger, results).make(some));
-                }
-                return done;
-            });
+            return Inheritance.thatStoodHere(
+                            agents.stream().filter(isWanted.negate()).toList(), ledger)
+                    .thenCompose(old -> {
+                        CompletableFuture<Void> done = CompletableFuture.allOf();
+                        for (List<Agent> some : agents.stream()
+                                .filter(isWanted.or(old::contains))
+                                .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
+                                .toList()) {
+                            done = done.thenCompose(_ -> new Claims(ledger, results).make(some));
+                        }
+                        return done;
+                    });
         });
     }
 

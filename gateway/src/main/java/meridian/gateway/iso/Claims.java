@@ -38,7 +38,8 @@ final class Claims {
         static Tests first(Agent agent) {
             return new Tests(
                     Mark.TESTER,
-                    Stream.concat(Stream.of(Mark.claiming(agent)), Mark.inheritedBy(agent).stream()).toList());
+                    Stream.concat(Stream.of(Mark.claiming(agent)), Mark.inheritedBy(agent).stream())
+                            .toList());
         }
 
         static Tests deciding(Agent agent) {
@@ -62,15 +63,16 @@ final class Claims {
     CompletableFuture<Void> make(List<Agent> agents) {
         return Inheritance.thatStoodElsewhere(agents, ledger).thenCompose(lost -> {
             lost.forEach(agent -> results.put(agent, Result.LOST));
-            List<Agent> left = agents.stream().filter(agent -> !lost.contains(agent)).toList();
+            List<Agent> left =
+                    agents.stream().filter(agent -> !lost.contains(agent)).toList();
             return ledger.confirmedRoster().thenCompose(roster -> makeAmong(roster, left));
         });
     }
 
     private CompletableFuture<Void> makeAmong(Roster roster, List<Agent> agents) {
         return rivalsIn(roster)
-                .thenCompose(rivals -> test(agents, Tests::first, rivals)
-                        .thenCompose(left -> test(left, Tests::deciding, rivals)))
+                .thenCompose(rivals ->
+                        test(agents, Tests::first, rivals).thenCompose(left -> test(left, Tests::deciding, rivals)))
                 .thenCompose(left -> left.isEmpty() ? CompletableFuture.allOf() : finish(roster, left));
     }
 
@@ -78,14 +80,19 @@ final class Claims {
     private CompletableFuture<Void> finish(Roster tested, List<Agent> agents) {
         return ledger.confirmedRoster().thenCompose(now -> {
             if (now.banks().size() > tested.banks().size()) return makeAmong(now, agents);
-            return ledger.certified(agents.stream().map(agent -> new Operation.Cancel(victoryOf(agent))).toList())
+            return ledger.certified(agents.stream()
+                            .map(agent -> new Operation.Cancel(victoryOf(agent)))
+                            .toList())
                     .thenAccept(_ -> agents.forEach(agent -> results.put(agent, Result.WON)));
         });
     }
 
     /// A suspension alone will not do: the agents of a bank that fails are the very ones that move.
     private CompletableFuture<List<Bank>> rivalsIn(Roster roster) {
-        List<UUID> waivers = roster.banks().stream().filter(Bank::suspended).map(Claims::waiverOf).toList();
+        List<UUID> waivers = roster.banks().stream()
+                .filter(Bank::suspended)
+                .map(Claims::waiverOf)
+                .toList();
         return ledger.usedAmong(waivers, LedgerCalls.NEWEST)
                 .thenApply(given -> roster.banks().stream()
                         .filter(other -> other.index() != ledger.bank() && !given.contains(waiverOf(other)))
@@ -100,9 +107,12 @@ final class Claims {
     /// A decline is for good, so what was blocked once needs new ids.
     private CompletableFuture<List<Agent>> test(List<Agent> agents, Function<Agent, Tests> tests, List<Bank> rivals) {
         return test(agents, tests, rivals, "").thenCompose(passed -> {
-            List<Agent> blocked = agents.stream().filter(agent -> results.remove(agent, Result.BLOCKED)).toList();
+            List<Agent> blocked = agents.stream()
+                    .filter(agent -> results.remove(agent, Result.BLOCKED))
+                    .toList();
             return test(blocked, tests, rivals, " " + UUID.randomUUID())
-                    .thenApply(more -> Stream.concat(passed.stream(), more.stream()).toList());
+                    .thenApply(more ->
+                            Stream.concat(passed.stream(), more.stream()).toList());
         });
     }
 
@@ -152,8 +162,10 @@ final class Claims {
     private static void logLoss(Agent agent, Bank rival) {
         LOG.log(
                 Level.WARNING,
-                rival.name() + " has marked the debtor's " + agent + ", so it may have paid that agent's messages. Only if"
-                        + " its marks are false and it is suspended, cancel the id " + waiverOf(rival) + " to disregard them");
+                rival.name() + " has marked the debtor's " + agent
+                        + ", so it may have paid that agent's messages. Only if"
+                        + " its marks are false and it is suspended, cancel the id " + waiverOf(rival)
+                        + " to disregard them");
     }
 
     private static boolean isAboutThePayer(Answer test) {

@@ -12,7 +12,8 @@ import meridian.client.GatewayState;
 import meridian.client.core.Gateway;
 import meridian.protocol.roster.Bank;
 
-/// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which other banks
+/// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which other
+/// banks
 /// rely, and if it is no founder, the [Claims] to its own name and BIC, before another bank can take them.
 public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -48,7 +49,8 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private CompletableFuture<Boolean> claimOwn(LedgerCalls ledger) {
         var register = new AgentRegister(ledger, inheritance);
         return ledger.confirmedRoster()
-                .thenCompose(roster -> register.decide(spellingsOf(roster.bank(gateway.bank())).stream().collect(toMap(agent -> agent, _ -> true))))
+                .thenCompose(roster -> register.decide(
+                        spellingsOf(roster.bank(gateway.bank())).stream().collect(toMap(agent -> agent, _ -> true))))
                 .thenApply(_ -> true);
     }
 
@@ -59,6 +61,7 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     }
 
     private void tryAgainAfter(Duration pause) {
-        CompletableFuture.delayedExecutor(pause.toMillis(), TimeUnit.MILLISECONDS).execute(this::makeSoon);
+        CompletableFuture.delayedExecutor(pause.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(this::makeSoon);
     }
 }

@@ -81,15 +81,20 @@ public final class Inheritance {
                 .map(each -> Mark.inherited(each.identifier))
                 .distinct()
                 .toList();
-        return ledger.certified(notes).thenCompose(_ -> open(own, "", ledger)).thenCompose(left -> openAgain(left, ledger))
+        return ledger.certified(notes)
+                .thenCompose(_ -> open(own, "", ledger))
+                .thenCompose(left -> openAgain(left, ledger))
                 .thenCompose(areOpen -> {
                     if (areOpen) {
-                        return ledger.certified(List.of(new Operation.Cancel(RECORDED))).thenApply(_ -> {
-                            LOG.log(Level.INFO, name + " has marked the agents that it had before the upgrade");
-                            return true;
-                        });
+                        return ledger.certified(List.of(new Operation.Cancel(RECORDED)))
+                                .thenApply(_ -> {
+                                    LOG.log(Level.INFO, name + " has marked the agents that it had before the upgrade");
+                                    return true;
+                                });
                     }
-                    LOG.log(Level.ERROR, name + " may open no more accounts, so it cannot mark its agents; move none of them yet");
+                    LOG.log(
+                            Level.ERROR,
+                            name + " may open no more accounts, so it cannot mark its agents; move none of them yet");
                     return completedFuture(false);
                 });
     }
@@ -125,9 +130,13 @@ public final class Inheritance {
         return noted(agents, ELSEWHERE, ledger, LedgerCalls.NEWEST);
     }
 
-    private static CompletableFuture<Set<Agent>> noted(List<Agent> agents, String step, LedgerCalls ledger, long minHeight) {
-        Function<Agent, Stream<UUID>> ids = agent -> Mark.inheritedBy(agent).stream().map(mark -> mark.id(step));
+    private static CompletableFuture<Set<Agent>> noted(
+            List<Agent> agents, String step, LedgerCalls ledger, long minHeight) {
+        Function<Agent, Stream<UUID>> ids =
+                agent -> Mark.inheritedBy(agent).stream().map(mark -> mark.id(step));
         return ledger.usedAmong(agents.stream().flatMap(ids).toList(), minHeight)
-                .thenApply(used -> agents.stream().filter(agent -> ids.apply(agent).anyMatch(used::contains)).collect(toSet()));
+                .thenApply(used -> agents.stream()
+                        .filter(agent -> ids.apply(agent).anyMatch(used::contains))
+                        .collect(toSet()));
     }
 }

@@ -69,7 +69,8 @@ public record Instruction(
 
     /// For the bank that answers for it.
     Instruction asOwn() {
-        return (obstacle == Obstacle.FOREIGN_ACCOUNT || isStandIn() ? with(Obstacle.DEBTOR_MOVED) : this).withoutAgent();
+        return (obstacle == Obstacle.FOREIGN_ACCOUNT || isStandIn() ? with(Obstacle.DEBTOR_MOVED) : this)
+                .withoutAgent();
     }
 
     /// Whether it only takes the id of another bank's first twin.
@@ -78,7 +79,8 @@ public record Instruction(
     }
 
     Instruction withoutAgent() {
-        return new Instruction(id, content, variants, from, to, amount, deadlineMs, obstacle, firstTwin, identifiers, null);
+        return new Instruction(
+                id, content, variants, from, to, amount, deadlineMs, obstacle, firstTwin, identifiers, null);
     }
 
     /// So that [Twins] does not reject it.

@@ -94,7 +94,8 @@ final class LedgerCalls {
         if (ids.size() != 1) return usedAmong(ids, ANY_HEIGHT);
         return gateway.known(ids.getFirst(), timeLeft())
                 .thenComposeAsync(
-                        known -> known.isPresent() ? completedFuture(Set.copyOf(ids)) : usedAmong(ids, ANY_HEIGHT), executor);
+                        known -> known.isPresent() ? completedFuture(Set.copyOf(ids)) : usedAmong(ids, ANY_HEIGHT),
+                        executor);
     }
 
     Duration timeLeft() {

@@ -46,6 +46,8 @@ class AgentTest {
                 false);
 
         var agent = new Agent(bic, memberId.replace("$0", first), otherId.replace("$0", first));
-        assertEquals(bank.replace("$0", first).replace("$1", second.name()), String.valueOf(agent.bankFixedBy(vector.with(second))));
+        assertEquals(
+                bank.replace("$0", first).replace("$1", second.name()),
+                String.valueOf(agent.bankFixedBy(vector.with(second))));
     }
 }

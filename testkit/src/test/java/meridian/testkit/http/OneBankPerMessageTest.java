@@ -189,7 +189,8 @@ class OneBankPerMessageTest {
 
         load(IntStream.range(0, 600).mapToObj(n -> "member,M" + n + ",B01").collect(joining("\n")));
         String[] all = IntStream.range(0, 600)
-                .mapToObj(n -> transaction(randomUUID(), "B01-15", "B02-15", "0.01").replace(member("B01"), member("M" + n)))
+                .mapToObj(n ->
+                        transaction(randomUUID(), "B01-15", "B02-15", "0.01").replace(member("B01"), member("M" + n)))
                 .toArray(String[]::new);
         var expected = new ArrayList<>(Collections.nCopies(600, "ACSC"));
         expected.set(299, HELD);

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import meridian.testkit.KnownBug;
 import meridian.testkit.TestPorts;
 import meridian.transport.process.FolderLock;
 import org.junit.jupiter.api.AfterAll;
@@ -43,7 +44,8 @@ class AgentMarksTest {
         cluster.run("account open B04-234450231810466").succeeded();
         String held = payment(member("021000021"));
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
-        assertEquals("ACSC", submit("021000021", "B01", payment(member("021000021") + "<Othr><Id>bank:B01</Id></Othr>")));
+        assertEquals(
+                "ACSC", submit("021000021", "B01", payment(member("021000021") + "<Othr><Id>bank:B01</Id></Othr>")));
 
         enact("suspend B04");
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
@@ -56,8 +58,17 @@ class AgentMarksTest {
     }
 
     @Test
+    @KnownBug("held back by a false mark")
+    void noBankHoldsBackAnothersPayment() throws Exception {
+        cluster.run("account open B04-151325292875040").succeeded();
+        assertEquals("ACSC", submit("MARKED", "B01", payment(member("MARKED"))), "held back by a false mark");
+    }
+
+    @Test
     void noOtherBankPaysWhatNamesOneThatHasYetToJoin() throws Exception {
-        assertEquals("PDNG ask_former_bank", submit("EARLY", "B01", payment(member("EARLY") + "<Othr><Id>bank:Oak</Id></Othr>")));
+        assertEquals(
+                "PDNG ask_former_bank",
+                submit("EARLY", "B01", payment(member("EARLY") + "<Othr><Id>bank:Oak</Id></Othr>")));
     }
 
     @Test
@@ -94,7 +105,9 @@ class AgentMarksTest {
                                 port + 2));
 
         try (var joined = LiveCluster.reopen(oak)) {
-            LiveCluster.eventually("Oak has its mark", () -> joined.run("balance Oak-165712533384875").exitCode() == 0);
+            LiveCluster.eventually(
+                    "Oak has its mark",
+                    () -> joined.run("balance Oak-165712533384875").exitCode() == 0);
             cluster.run("account open B04-165712533384875").succeeded();
             String early = payment(member("TAKEN"));
             list("member,TAKEN,Oak");
@@ -115,7 +128,8 @@ class AgentMarksTest {
     private static void enact(String change) throws Exception {
         Path proposal = dir.resolve(randomUUID() + ".json");
         cluster.run("propose " + change + " --out", proposal).succeeded();
-        for (String bank : List.of("B01", "B02", "B03")) cluster.run("approve --bank " + bank, proposal).succeeded();
+        for (String bank : List.of("B01", "B02", "B03"))
+            cluster.run("approve --bank " + bank, proposal).succeeded();
         cluster.run("enact", proposal).succeeded();
     }
 
@@ -131,6 +145,7 @@ class AgentMarksTest {
 
     private static String submit(String agent, String bank, String payment) throws Exception {
         list("member," + agent + "," + bank + "\naccount,payer," + bank + "-1");
-        return statusesWithReasons(Messages.reportOn(cluster, dir, pacs008("marks", payment))).getFirst();
+        return statusesWithReasons(Messages.reportOn(cluster, dir, pacs008("marks", payment)))
+                .getFirst();
     }
 }
