@@ -17,8 +17,9 @@ So at a bank that follows its feed, a transfer whose first attempt timed out mos
 **Failed attempts.** The promise was first reworded to leave lookups out. A model-run test then found two faults in the fix. A spare named only the highest height that it had shown, so a lookup of a later transfer made
 an earlier one a replay; it is now asked about each outcome. And a writer with two spares stopped minding one that had been silent for 10 s; it now counts how many it has had at once.
 
-**Left.** A writer that has started since a spare was cut off from it does not know of that spare, and calls new what the spare has shown. Keeping the count of spares on disk would cure that, but for a wiped writer.
-There was no time. `FirstAnswersTest` has the known failure.
+The count is kept on disk, since the same test showed that a writer which restarted while its spare was cut off forgot it.
+
+**Left.** A writer that is new or wiped, and has not heard from a spare since, calls new what that spare has shown. `FirstAnswersTest` has the known failure.
 
 **What a gateway cannot know.** A caller may learn an outcome from the payee, from a node, or from a gateway that has never reached the writer. The writer sees the same as for a caller who has learnt nothing, to whom 2.0.0 promises
 `replayed: false`. No design serves both.

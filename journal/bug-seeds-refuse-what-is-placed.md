@@ -29,5 +29,5 @@ and cannot tell that from a cut.
 
 So unless operators declare that their bank has one gateway, a design either says `unknown` to every bank in every such outage, or can be wrong in the second world. Beside a twin that it has heard from, or if it is set up as a spare, a gateway says `unknown`.
 Otherwise it says `refused` if f+1 members name its opening after the call and none has named another, since a bank with one gateway is promised that word in an outage, and there it is always true.
-It is false only with a lying member, a partition and a second gateway that the writer has not heard from since it started, all at once. `ProvenRefusalsTest.aWriterThatIsCutOffWithALiarKnowsNoFate` shows that, marked `@KnownBug`.
+It is false only with a lying member, a partition and a second gateway that the writer has never heard from, all at once. It keeps that on disk, so only a wipe makes it forget. `ProvenRefusalsTest.aWriterThatIsCutOffWithALiarKnowsNoFate` shows that, marked `@KnownBug`.
 A caller who follows the manual loses nothing by it, since the attempt that paid was not refused. Making `Refusals.isWordEnough` false gives the other design.

@@ -14,4 +14,21 @@
 
 **The drill still fails.** A whole run after the fix, at a load average of about 40, had no failed payment or health check. Thirteen cases kept within twice the calm p99. `many-elements` had 19.1 and 38.3 ms,
 and `waiting-headers` 23.1 and 48.2 ms. Calm spans ranged from 18 to 39 ms, so that run cannot tell the product from the machine. But `large-bodies` and `flood-with-token` were near the limit too, and all four make much
-garbage or work, so a real cost of nearly twice is likely. It has not been run on quiet cores.
+garbage or work, so a real cost of nearly twice is likely. 
+
+**On eight cores of its own** it failed twice more, while the rest of the machine had a load average of 100 to 200 and shared its disk. No payment or health check failed. These are the p99s in ms, calm and beside the client,
+of the cases that missed in either run:
+
+| Case | All 15 cases | Seven of them again |
+|---|---|---|
+| `unread-answers` | 639, 1,294 | |
+| `slow-headers` | 19.6, 568 | 32.8, 32.7 |
+| `idle-connections` | 15.6, 3,414 | 31.3, 81.9 |
+| `flood-without-token` | 15.5, 4,842 | 123, 19.6 |
+| `many-elements` | 15.0, 676 | 15.2, 32.5 |
+| `missing-receipts` | 18.8, 55.9 | 30.0, 39.0 |
+| `too-many-headers` | 17.2, 327 | 69.1, 25.7 |
+| `waiting-headers` | 17.6, 19.3 | 20.0, 301 |
+
+Calm spans alone reached 999 ms. The members changed views in both runs, and in the first they logged syncs of up to 80 ms. Most misses did not repeat, so they point at the machine. `many-elements` has now missed in three runs of three, twice by a
+hair, so its cost is probably real. `idle-connections` missed twice, and was not traced. The question needs a machine with a quiet disk.

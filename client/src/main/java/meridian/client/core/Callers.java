@@ -17,7 +17,7 @@ final class Callers {
 
     private final Loop loop;
     private final Supplier<String> whyUnanswered;
-    private final Untold untold = new Untold();
+    private final Untold untold;
     private final Shown shown = new Shown();
     private final FirstAnswers firstAnswers;
     private final Wishes wishes;
@@ -29,7 +29,8 @@ final class Callers {
     private long sweepNanos;
 
     /// @param whyUnanswered the reason to give those whose time runs out
-    Callers(Loop loop, Supplier<String> whyUnanswered) {
+    Callers(Loop loop, GatewayStore store, Supplier<String> whyUnanswered) {
+        untold = new Untold(store);
         this.loop = loop;
         firstAnswers = new FirstAnswers(loop, this);
         wishes = new Wishes(loop::nanoTime);

@@ -32,9 +32,6 @@ final class Guests {
     private final Reads reads;
     private final Map<Long, Guest> bySpare = new HashMap<>();
 
-    /// The most that were there at once. A spare that has started again is a new guest, but never beside its old self.
-    private int knownSpares = 1;
-
     Guests(Environment environment, Tenure tenure, Fitness fitness, Reads reads) {
         this.environment = environment;
         this.loop = environment.loop();
@@ -45,24 +42,25 @@ final class Guests {
 
     /// Takes a letter to the present life.
     void receive(Peer.Node carrier, Letter letter) {
-        tenure.writes().callers().untold().twinned();
         Guest guest = bySpare.get(letter.spare());
         if (guest == null) {
             if (bySpare.size() >= MAX_GUESTS) return;
             guest = new Guest(letter, carrier);
             bySpare.put(letter.spare(), guest);
         }
-        guest.receive(carrier, letter);
+        // A spare that has started again is a new guest, but is never heard beside its old self.
         long sinceNanos = guest.firstNanos;
         long heardSince = bySpare.values().stream()
                 .filter(other -> other.firstNanos - sinceNanos <= 0 && other.heardNanos - sinceNanos >= 0)
                 .count();
-        knownSpares = Math.max(knownSpares, (int) heardSince);
+        tenure.writes().callers().untold().twinned((int) heardSince);
+        guest.receive(carrier, letter);
     }
 
     void tick() {
         long now = loop.nanoTime();
-        if (bySpare.size() < knownSpares) tenure.writes().callers().untold().forgetIfTwinned();
+        Untold untold = tenure.writes().callers().untold();
+        if (bySpare.size() < untold.twins()) untold.forget();
         for (Guest guest : List.copyOf(bySpare.values())) {
             if (now - guest.heardNanos > GONE_NANOS) guest.close();
             else if (now - guest.heardNanos > ALONE_NANOS)

@@ -182,7 +182,7 @@ final class Spare {
     }
 
     private void heard(Letter letter) {
-        tenure.writes().callers().untold().twinned();
+        tenure.writes().callers().untold().twinned(1);
         boolean wasInTouch = hearsWriter();
         heardNanos = loop.nanoTime();
         carried();

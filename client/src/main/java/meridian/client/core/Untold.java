@@ -31,8 +31,14 @@ final class Untold {
     }
 
     private final TreeMap<Place, BitSet> byFirstPlace = new TreeMap<>();
-    private boolean hasTwin;
+    private final GatewayStore store;
+    private int twins;
     private long era;
+
+    Untold(GatewayStore store) {
+        this.store = store;
+        twins = store.twins();
+    }
 
     /// Changes with each [#forget]. An outcome of a batch that was begun in an earlier one may have been told
     /// elsewhere.
@@ -40,17 +46,24 @@ final class Untold {
         return era;
     }
 
-    /// Another gateway of the bank has been heard.
-    void twinned() {
-        hasTwin = true;
+    /// So many other gateways of the bank have been heard at once.
+    void twinned(int count) {
+        if (count <= twins) return;
+        twins = count;
+        store.keepTwins(count);
+    }
+
+    /// The most that this gateway has heard at once, in any life.
+    int twins() {
+        return twins;
     }
 
     boolean hasTwin() {
-        return hasTwin;
+        return twins > 0;
     }
 
     void forgetIfTwinned() {
-        if (hasTwin) forget();
+        if (hasTwin()) forget();
     }
 
     void forget() {

@@ -53,7 +53,7 @@ final class Writes {
         this.environment = environment;
         this.tenure = tenure;
         this.fitness = fitness;
-        callers = new Callers(environment.loop(), this::whyUnanswered);
+        callers = new Callers(environment.loop(), environment.store(), this::whyUnanswered);
         refusals = new Refusals(environment, certificates, floor, fitness, nodes, callers);
     }
 

@@ -63,10 +63,20 @@ class FirstAnswersTest {
     }
 
     @Test
-    @KnownBug("was called new after a lookup")
     void nothingIsNewAtAWriterThatHasStartedSinceItsSpareFellSilent() {
         SimGateway silent = cutOffFromTheWriter();
         writer.restart();
+        consortium.runFor(ofSeconds(5));
+
+        requireReplayAfterALookupAt(silent);
+    }
+
+    @Test
+    @KnownBug("was called new after a lookup")
+    void nothingIsNewAtAWriterThatHasNeverHeardFromItsSpare() {
+        SimGateway silent = cutOffFromTheWriter();
+        writer.wipe();
+        writer.start();
         consortium.runFor(ofSeconds(5));
 
         requireReplayAfterALookupAt(silent);
