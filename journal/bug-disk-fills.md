@@ -24,4 +24,5 @@ A node stops before its disk is full, loses nothing, and goes on when it has roo
 `LogShareTest.aBankWithinItsShareCannotFillTheMembersDisks` shows it on small disks, and is expected to fail. Nor can a smaller burst cure it: the end-of-day
 peak of 60,000 transfers a second may all be one bank's, and for any burst above nothing there is a disk with less room.
 
-**Not tried.** A bound across all banks, and throttling when a quorum's disks run low. Both need a rule for whose payments wait.
+**Not tried.** The argument holds for one bank, and not for all at once: thirty may add 6 TB a day, where the ledger needs 90 GB. An independent check proposed one bucket for all,
+in which a bank below an even share never waits. That was not built, and nor was throttling when a quorum's disks run low.

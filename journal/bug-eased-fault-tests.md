@@ -19,11 +19,12 @@ The change moves no message earlier than its sending, and `SimNetworkTest` check
 
 **The simulated ceremony** ends a run without failing if its plan drops a certificate. It first fails for every drop that the manual rules out: one that a reporting honest
 member signed, or that a gateway presents and whose blocks any report has (`Owed.judge`). What is left has lost all its honest signers' disks, or is disputed between a
-liar's two branches, so no plan can keep it. The older form had no check of early certificates at all. The run cannot go on, since the checker cannot take a block back.
+liar's two branches, so no plan can keep it. The older form had no check of early certificates at all. The run cannot go on, since the checker cannot take a block back,
+so no seed finishes a ceremony that drops a certificate.
 A further check, that such a plan warns the banks, passed 270 seeds. It was dropped when the warning came to rest on the banks' own word: the simulated banks give none,
 so every plan warns.
 
-**Voluntary hand-overs.** `EpochsTest.handOver` still has the consortium restore an allowance that is used up. Its 40 swaps pass without that. A test that needs 257
-epochs cannot: five banks may end only 12 each at once, by the promise that bounds liars, and a member that rests still votes, so nobody pleads.
+**Voluntary hand-overs.** The 40 swaps of `EpochsTest` get no help. A test that needs 257 epochs still has the consortium restore an allowance that is used up, and
+must: five banks may end only 12 each at once, by the promise that bounds liars, and a member that rests still votes, so nobody pleads.
 
 **The overload with 30 banks** still divides its windows. With full ones it is [an open bug](overload.md), with a test of its own.

@@ -28,6 +28,8 @@ have signed too is exempt: one of its signers is honest, so a liar cannot make m
 | One false COMMIT and no other | It is not two conflicting signatures. An honest node with a bad disk or memory signs the same |
 | An early certificate and a COMMIT certificate of the same 2f+1 liars | Take any one signer to be honest. It signs the OUTCOME. The other 2f lie in their NULLIFYs, and with f honest members open a view that drops the block. It then signs the COMMIT. A witness holds the same two certificates, so a proof against that signer would convict an honest member |
 
+The first two rows hold for invented views. Near the frontier there are only so many positions, and two statements in one are a proof, so there the allowance is a choice of cost.
+
 A flood cannot be made an offence of two signatures, since [an honest member could sign any two of them](accountability.md).
 
 Two limits are choices and not necessities. A gateway could keep each member's last OUTCOME of every view for good, as members keep votes. And

@@ -21,6 +21,10 @@ bytes were changed at random, repeated batches and suspensions. This build repla
 
 **Cost.** A version of the header. The next release that adds an act needs another.
 
-**What cannot be had.** A block of 1.0.0 that was still under way at an upgrade to 2.0.0 was executed by 2.0.0. If a liar put one of the last-named acts into
-just that block, the two releases give different results for the same bytes and state, and no rule can match both. This build follows 1.0.0, whose blocks are
-all the others. Only a replay of that old block would differ, and report it.
+**A block that two releases read differently.** A block of 1.0.0 that was still under way at an upgrade to 2.0.0 was executed by 2.0.0, which enacted the last-named acts.
+This was first called incurable. An independent check pointed out that a replay also has the certified COMMIT. So a replay or an audit now runs such a block as 1.0.0
+did, and if the certified state root is another, as 2.0.0 did. Any third result is still wrong, and a block that is not yet certified keeps the rule of 1.0.0.
+`TwoReleasesTest` failed without that. It takes the state that 2.0.0 leaves from this build, under a header that admits the act.
+
+**What is left.** If that act admitted a bank with a treasury key, the block's results name other banks too, and the replay still differs. It takes over two thirds of the
+banks to sign a proposal that their running release cannot read, and a liar to order it in the last block before the stop. Sealing the results twice would cure it, and was not built.

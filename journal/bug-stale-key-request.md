@@ -14,13 +14,16 @@ So a member's key now takes two acts. The first is a notice, which changes no ke
 
 Having a member refuse to vote for a block that replaces its key was considered and dropped. Such a block can be inherited, and a local condition on an inherited block stops the ledger for good.
 
-**What no design can cure.** The same stop follows if the others were a quorum, went on to grant the key, and then lost f of their number before the volume returned. More steps only move that moment. Take members A, B, C and M.
+**What is left.** The same stop follows if the others were a quorum, went on to grant the key, and then lost f of their number before the volume returned. More steps only move that moment. Take members A, B, C and M.
 
 1. A wiped M must get a key from A, B and C alone, and then vote with it.
 2. In one run they grant it. A, C and the new key then certify a block, while nothing more reaches B. C goes down, and M returns with its old volume.
 3. In another, C goes down just before its own part in the grant, and the new key never votes.
 4. If A lies, B and the old volume see the same in both runs. If the three go on in the second, they fork the first.
 
-So once B has done its part, the old volume is an old disk, and with C that makes f+1 faults. Nothing is lost: the ledger resumes when C returns, or when M starts from the folder that holds the new key. The argument forces this only from B's last message of the grant. Here it begins two trips earlier, when the second act is proposed, since a view keeps the blocks that may have an early certificate.
+That is no proof within the fault model, as an independent check found: the first run has a liar and an unnoticed old disk, which count as two faults. With f faults in all,
+the old key could take the seat back until the new one has been seen to vote. That was not built, since it would let one liar and one old disk fork the ledger where today they only delay it.
 
-**Test.** `StaleKeyRequestTest`. The case of a proposed request failed before the notice. The last case shows what has no cure, and is expected to fail.
+So by choice, once B has done its part, the old volume is an old disk, and with C that makes f+1 faults. Nothing is lost: the ledger resumes when C returns, or when M starts from the folder that holds the new key. The argument forces this only from B's last message of the grant. Here it begins two trips earlier, when the second act is proposed, since a view keeps the blocks that may have an early certificate.
+
+**Test.** `StaleKeyRequestTest`. The case of a proposed request failed before the notice. The last case shows what is left, and is expected to fail.

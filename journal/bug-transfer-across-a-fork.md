@@ -23,10 +23,10 @@ needed it to take an unproved state, and now show it a ledger that stands still.
 **What is left.** If the ledger stands still for 2 s and no peer that is up has the old blocks, it still goes ahead, because service must resume within 10 s of a quorum's return and this node may be in
 that quorum. It takes a fork by more than f, every holder of the old blocks out of reach, and a standstill, all at once, and the question stays on disk.
 
-**Why that stays.** Take a member whose last result is at height h, and a quorum that needs it. Its peers have pruned h, and no archive is up. In one run h is
-in their history. In another, over f liars have forked, and it is not. The peers' state and certificate are the same in both, and they have kept nothing else
-that depends on h. So the member sees the same. It must vote in the first run, which has no liar, and so it does in the second, which is beyond the fault
-model. To tell the two apart a peer must keep something for each height. Standbys and watchers are not exempt, since a restart ceremony needs them level with a
-ledger that stands still. `LineageTest.norWhileTheLedgerStandsStillToo` shows it, and is expected to fail.
+**Why that stays.** It is a choice, and not a necessity. As nodes prune today, a member that the quorum needs sees the same whether or not its last result is in its
+peers' history, and it must vote in the run that has no liar. `LineageTest.norWhileTheLedgerStandsStillToo` shows it, and is expected to fail.
 
-**Rejected.** Having pruning nodes keep enough hashes to answer. The asker may be at any height, so that is 32 bytes for every block, or over 600 MB a day at the benchmark's 230 blocks a second, on nodes whose disks are meant to stay flat.
+**A design that would close it, not built.** Keeping a hash for every block costs over 600 MB a day at the benchmark's 230 blocks a second, on nodes whose disks are meant
+to stay flat. But an independent check noted that only a seated member cannot wait. So a pruning node need keep them only from the lowest height that a seated member has
+signed, which is mostly seconds, and grows while a dead member keeps its seat. It needs a store of its own, since a trace is served from whole blocks today, and a rule for
+standbys in a restart ceremony.

@@ -82,7 +82,7 @@ public final class Auditor {
         if (header.epoch() != ledger.roster().committee().epoch()) {
             return Optional.of(alarm(stored, "its committee was not in office"));
         }
-        Commit own = ledger.execute(stored.block()).commit();
+        Commit own = ledger.audit(stored.block(), stored.commit()).commit();
         if (!own.equals(stored.commit())) return Optional.of(alarm(stored, Faults.ofResult(own, stored.commit())));
         soundHeight = stored.height();
         if (stored.certificate() != null) certifiedHeight = soundHeight;

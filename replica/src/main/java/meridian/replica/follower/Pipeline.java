@@ -274,8 +274,9 @@ final class Pipeline {
                 return false;
             }
             speculation.undoRivalsOf(state, List.of(block.block()));
-            ExecutedBlock executed =
-                    follower.audits() ? state.execute(block.block()) : state.replay(block.block(), block.commit());
+            ExecutedBlock executed = follower.audits()
+                    ? state.audit(block.block(), block.commit())
+                    : state.replay(block.block(), block.commit());
             executed(state, executed, run.partial());
         }
         boolean certifiesBlock = voucher.statement().equals(block.commit());

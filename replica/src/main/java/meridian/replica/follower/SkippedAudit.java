@@ -132,7 +132,7 @@ public final class SkippedAudit implements FollowerListener {
             follower.misfit(state.height(), voucher, state.commit());
             return false;
         }
-        Commit own = state.execute(block.block()).commit();
+        Commit own = state.audit(block.block(), block.commit()).commit();
         if (!own.equals(block.commit())) follower.diverge(new Divergence(block.height(), voucher, own));
         return own.equals(block.commit());
     }

@@ -92,7 +92,13 @@ public final class Ledger {
     /// since later blocks of an ended epoch are void, and its batches' signatures must have been checked by this
     /// node or by a quorum.
     public ExecutedBlock execute(Block block) {
-        return settle(block, null, false);
+        return settle(block, null, true, false);
+    }
+
+    /// Like [#execute], for a block that is already certified. Its commit tells which release ran it, where that
+    /// matters: see [MembershipState#applyAsSecondRelease].
+    public ExecutedBlock audit(Block block, Commit known) {
+        return settle(block, known, true, false);
     }
 
     /// Like [#execute], but where it could [#speculate], the state before the block is kept for [#lookBack].
@@ -101,7 +107,7 @@ public final class Ledger {
         if (ahead.isEmpty()) {
             var _ = speculate(block);
         }
-        return settle(block, null, true);
+        return settle(block, null, true, true);
     }
 
     /// Whether the state of this earlier height is kept.
@@ -132,7 +138,7 @@ public final class Ledger {
     /// hashing the state. All else is computed, so the caller compares the two commits, and calls [#checkStateRoot]
     /// after the last block.
     public ExecutedBlock replay(Block block, Commit known) {
-        return settle(block, known.stateRoot(), false);
+        return settle(block, known, false, false);
     }
 
     /// Executes a block that may never become final, so that it can be undone.
@@ -143,7 +149,7 @@ public final class Ledger {
         if (!block.header().parent().equals(tip().commit().block()) || !isNextAfter(tip(), block)) return null;
         if (!leavesMembershipAlone(block.header()) || !hasRoomFor(block) || !checkStateRoot()) return null;
         tip().values().trees().forEach(RecordTree::savepoint);
-        ahead.add(advance(block, null));
+        ahead.add(advance(block, null, true));
         return ahead.getLast().executed();
     }
 
@@ -280,7 +286,7 @@ public final class Ledger {
         return ahead.size() < MAX_BLOCKS_AHEAD && bytes + block.sizeBytes() <= MAX_BYTES_AHEAD;
     }
 
-    private ExecutedBlock settle(Block block, @Nullable Hash knownStateRoot, boolean keeps) {
+    private ExecutedBlock settle(Block block, @Nullable Commit known, boolean hashes, boolean keeps) {
         if (!isNextAfter(settled, block)) {
             throw new IllegalArgumentException(block + " does not follow height " + height() + " in epoch "
                     + roster().committee().epoch());
@@ -289,7 +295,7 @@ public final class Ledger {
         boolean hasSavepoint = !ahead.isEmpty();
         if (hasSavepoint) behind.add(settled);
         forgetBelow(keeps && hasSavepoint ? block.height() - MAX_BLOCKS_BEHIND : block.height());
-        Step step = hasSavepoint ? ahead.removeFirst() : advance(block, knownStateRoot);
+        Step step = hasSavepoint ? ahead.removeFirst() : advance(block, known, hashes);
         settled = step.after();
         return step.executed();
     }
@@ -305,18 +311,26 @@ public final class Ledger {
         }
     }
 
-    private Step advance(Block block, @Nullable Hash knownStateRoot) {
+    /// @param hashes false to take the state root from the known commit
+    private Step advance(Block block, @Nullable Commit known, boolean hashes) {
         Position before = tip();
         // First, because it throws if this build does not know the rules, and nothing may have changed by then.
         MembershipState next = membership().apply(block.header());
+        MembershipState other = known == null ? null : membership().applyAsSecondRelease(block.header());
+        boolean isInDoubt = other != null && !other.hash().equals(next.hash());
         var execution = new BlockExecution(state, block, parallel, feedDigests);
         execution.apply();
         state.adopt(next);
 
         boolean isRooted = RootSchedule.isRooted(block, before.commit().timeMillis());
-        if (isRooted && knownStateRoot == null) hashAccounts(state, parallel);
+        if (isRooted && (hashes || isInDoubt)) hashAccounts(state, parallel);
         BlockExecution.Sealed sealed = execution.seal();
-        Hashed hashed = knownStateRoot == null ? summarize(isRooted) : null;
+        Hashed hashed = hashes || isInDoubt ? summarize(isRooted) : null;
+        if (isInDoubt && !Objects.requireNonNull(hashed).summary().isIn(Objects.requireNonNull(known))) {
+            next = Objects.requireNonNull(other);
+            state.adopt(next);
+            hashed = summarize(isRooted);
+        }
 
         long epoch = block.header().epoch();
         Committee committee = next.roster().committee();
@@ -328,7 +342,7 @@ public final class Ledger {
                 block.hash(),
                 sealed.summary().root(),
                 hashed == null
-                        ? Objects.requireNonNull(knownStateRoot)
+                        ? Objects.requireNonNull(known).stateRoot()
                         : hashed.summary().root(),
                 history.root(),
                 committee.epoch() == epoch ? null : committee);

@@ -48,8 +48,17 @@ public final class MembershipState implements Writable {
     public MembershipState apply(BlockHeader block) {
         records.rules().requireKnownAt(block.height());
         MembershipState state = this;
-        for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block);
+        for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block, block.version());
         return block.followsVersionOne() ? state.withEpochEndedBy(block) : state;
+    }
+
+    /// A block of release 1.0.0 that was under way at an upgrade to 2.0.0 was run by the latter, which read more acts.
+    /// This gives that result, or null for a block of any other kind.
+    public @Nullable MembershipState applyAsSecondRelease(BlockHeader block) {
+        if (block.version() > 1 || block.acts().isEmpty()) return null;
+        MembershipState state = this;
+        for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block, 2);
+        return state;
     }
 
     private MembershipState withEpochEndedBy(BlockHeader block) {
@@ -143,12 +152,12 @@ public final class MembershipState implements Writable {
         out.put(roster).put(records);
     }
 
-    private MembershipState afterOrUnchanged(Bytes act, BlockHeader block) {
+    private MembershipState afterOrUnchanged(Bytes act, BlockHeader block, int headerVersion) {
         int proposer = block.version() == 1
                 ? roster.committee().leaderSeat(block.view())
                 : block.descent().proposer();
         var now = new Moment(block.height(), block.timeMillis());
-        return afterOrUnchanged(act, draft(now, block.view(), proposer), block.version());
+        return afterOrUnchanged(act, draft(now, block.view(), proposer), headerVersion);
     }
 
     private MembershipState afterOrUnchanged(Bytes act, Draft draft, int headerVersion) {

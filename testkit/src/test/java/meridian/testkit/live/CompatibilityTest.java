@@ -89,6 +89,7 @@ class CompatibilityTest {
             String unsigned =
                     "funding approve-issue B01-1 1.00 --reference 03 --bank B02 --timeout 60 --id " + UUID.randomUUID();
             String answer = live.run(unsigned).out();
+            assertTrue(answer.contains("not_signed"), answer);
             for (String bank : List.of("B02", "B03", "B05"))
                 live.run("bank rotate-key treasury --bank " + bank).succeeded();
             assertEquals(answer, live.run(unsigned).out(), "a repeat must send what the first run did");

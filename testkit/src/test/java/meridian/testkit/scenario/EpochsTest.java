@@ -22,8 +22,10 @@ import org.junit.jupiter.api.Test;
 
 /// What is left of one epoch must do nothing in the next.
 class EpochsTest {
+    private static final int WITHIN_ALLOWANCES = 40;
+
     /// `-Depochs=1000` is the full length, which takes minutes.
-    private static final int QUICK_EPOCHS = Integer.getInteger("epochs", 40);
+    private static final int QUICK_EPOCHS = Integer.getInteger("epochs", WITHIN_ALLOWANCES);
 
     @Test
     void quickEpochsWithLateMessagesLoseNothingAndAccuseNobody() {
@@ -32,7 +34,10 @@ class EpochsTest {
         var dice = consortium.newDice();
         consortium.network().delay(sent -> !sent.message().statements().isEmpty() && dice.chance(0.02), ofSeconds(1));
 
-        for (int swap = 0; swap < QUICK_EPOCHS; swap++) handOver(consortium, dice.pick(consortium.members()));
+        for (int swap = 0; swap < QUICK_EPOCHS; swap++) {
+            if (swap >= WITHIN_ALLOWANCES) restoreAllowances(consortium);
+            handOver(consortium, dice.pick(consortium.members()));
+        }
 
         traffic.stop();
         consortium.within(Plots.PROMISED).awaitAnswers(traffic.pending());
@@ -74,7 +79,6 @@ class EpochsTest {
 
     /// Rests a member until the standby has its seat, and makes it the next standby.
     static void handOver(Consortium consortium, SimNode member) {
-        restoreAllowances(consortium);
         enact(
                 consortium,
                 new Change.RestNode(member.name(), true),

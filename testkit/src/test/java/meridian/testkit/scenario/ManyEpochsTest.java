@@ -59,8 +59,10 @@ class ManyEpochsTest {
         var consortium = Simulation.withSeed(1).standbys(1).start();
         Host gateway = consortium.bank(0).gateway();
         consortium.banks().forEach(bank -> bank.gateway().kill());
-        while (consortium.committee().epoch() <= EpochChain.PAGE + 1)
+        while (consortium.committee().epoch() <= EpochChain.PAGE + 1) {
+            EpochsTest.restoreAllowances(consortium);
             EpochsTest.handOver(consortium, consortium.voters().getFirst());
+        }
         var sent = new IntSummaryStatistics();
         consortium.network().tap((_, message) -> {
             if (message instanceof Epochs(var handovers)) sent.accept(handovers.size());

@@ -91,8 +91,7 @@ class StaleKeyRequestTest {
         assertTrue(requests.stream().allMatch(offer -> isNotice(offer.act())));
     }
 
-    /// The others were a quorum, and for all that two of them know the new key has voted. No design has a cure: see
-    /// the journal.
+    /// The others were a quorum, and for all that two of them know the new key has voted. See the journal.
     @Test
     @KnownBug("it lost its key")
     void norToOneThatAQuorumOfTheOthersHadBegunToGrant() {

@@ -1,0 +1,72 @@
+package meridian.testkit.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import meridian.protocol.act.Act;
+import meridian.protocol.chain.Block;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.roster.Parameters;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Vote;
+import meridian.protocol.wire.Bytes;
+import meridian.replica.ledger.Ledger;
+import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.ledger.Parallel;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// A liar has put its own conviction, by votes of version 2, into a block of 1.0.0. That release refused it, and 2.0.0
+/// enacted it if the block was still under way at the upgrade.
+class TwoReleasesTest {
+    private final Workbench bench =
+            new Workbench(1, 1, 7, OpeningBalances.generated(7, 7, 1000), Parameters.defaults(), Parallel.ONE_THREAD);
+    private final List<Bytes> acts = List.of(new Act.Conviction(
+                    bench.ledger().roster().committee().member(0).votingKey(),
+                    new Misbehaviour(voteFor(Hash.ZERO), voteFor(bench.genesis().hash()), null))
+            .toBytes());
+    private final Block block = Block.of(1, 1, 2, bench.ledger().commit().block(), bench.timeMs(), List.of(), acts);
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void theBlockReplaysAsTheReleaseThatCertifiedItRanIt(boolean isEnacted, boolean audits) {
+        // A header that admits the act leaves the same state as 2.0.0 did.
+        Commit known = withStateOf(isEnacted ? bench.block(List.of(), acts) : block);
+        Ledger ledger = bench.ledger();
+
+        Commit own = (audits ? ledger.audit(block, known) : ledger.replay(block, known)).commit();
+
+        assertEquals(known, own);
+        assertTrue(ledger.checkStateRoot());
+        assertEquals(isEnacted, ledger.roster().bank(0).barred());
+    }
+
+    @Test
+    void anyOtherResultIsStillFoundWrong() {
+        Commit wrong = withStateRoot(Hash.ZERO);
+
+        assertNotEquals(wrong, bench.reloaded().audit(block, wrong).commit());
+        assertNotEquals(wrong, bench.reloaded().replay(block, wrong).commit());
+    }
+
+    private Commit withStateOf(Block executed) {
+        return withStateRoot(bench.reloaded().execute(executed).commit().stateRoot());
+    }
+
+    private Commit withStateRoot(Hash root) {
+        Commit plain = bench.reloaded().execute(block).commit();
+        return new Commit(
+                1, 2, plain.timeMillis(), plain.block(), plain.resultsRoot(), root, plain.historyRoot(), null);
+    }
+
+    private Signed<Vote> voteFor(Hash voted) {
+        return bench.certify(new Vote(Vote.Kind.NOTARIZE, 1, 1, 1, voted))
+                .signed()
+                .getFirst();
+    }
+}
