@@ -119,11 +119,14 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder took a bare mount point for its store.
 - [borrowed-spellings](bug-borrowed-spellings.md): A new bank could take over a spelling that named another.
 - [bounds-beyond-a-manifest](bug-bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
+- [branch-paid-twice-after-upgrade](bug-branch-paid-twice-after-upgrade.md): After the upgrade, a branch's new bank paid again what its head office's bank had paid.
+- [call-off-after-new-keys](bug-call-off-after-new-keys.md): A signer cannot be freed by banks that have since replaced their governance keys.
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
 - [client-sticks-to-a-401](bug-client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
 - [clients-and-two-gateways](bug-clients-and-two-gateways.md): Clients stayed with a gateway that could not serve them.
+- [clients-loose-ends](bug-clients-loose-ends.md): Four smaller faults of the clients.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
 - [commands-outlast-timeout](bug-commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
@@ -143,6 +146,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [epochs-strand-a-member](bug-epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
 - [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
 - [failed-spare-stays](bug-failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
+- [false-marks](bug-false-marks.md): One bank could stop another's pacs.008 for good, with a few empty accounts.
 - [feed-skips-after-restart](bug-feed-skips-after-restart.md): A reader of the feed skipped credits after a restart ceremony.
 - [fenced-member-starts-view-storm](bug-fenced-member-starts-view-storm.md): A fenced member beside a slow disk started a storm of view changes.
 - [fifth-gateway-fights](bug-fifth-gateway-fights.md): A bank's fifth gateway began an endless fight over the writer.
@@ -161,6 +165,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [halt-at-each-start](bug-halt-at-each-start.md): Once f+1 founding members had been replaced as cheats, every start was a halt.
 - [headers-fill-heap](bug-headers-fill-heap.md): Waiting requests with many headers ran a gateway out of memory.
 - [heights-went-back](bug-heights-went-back.md): A read was below a height that the client had seen.
+- [held-bank-seems-stuck](bug-held-bank-seems-stuck.md): A bank that was held to its share of the log seemed stuck, and `up` failed.
 - [hidden-certificate](bug-hidden-certificate.md): A certificate that only liars held kept a member aside for good.
 - [hold-index](bug-hold-index.md): A posted hold was reported as open, or as never placed.
 - [hung-disk-timeout](bug-hung-disk-timeout.md): After a hang of the disks, the timeout was a third of the hang.
@@ -176,8 +181,10 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [linked-id](bug-linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
 - [listing-cut-short](bug-listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
 - [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
+- [loser-blocks-the-rightful-bank](bug-loser-blocks-the-rightful-bank.md): A lost claim stopped an agent at its own bank.
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
 - [malformed-errand](bug-malformed-errand.md): A malformed message between two gateways stopped the process.
+- [many-new-agents](bug-many-new-agents.md): A message with thousands of new agents timed out.
 - [metrics-of-other-banks](bug-metrics-of-other-banks.md): One bank's token read every bank's metrics.
 - [move-back](bug-move-back.md): `bank move` back from an unreachable address exited 0 and did nothing.
 - [move-own-interface](bug-move-own-interface.md): `bank move` left a node on its old port.
@@ -185,14 +192,18 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [names-stall-banks](bug-names-stall-banks.md): One bank's small requests held up the other banks.
 - [new-act-in-an-old-block](bug-new-act-in-an-old-block.md): A liar's act in an old block replayed to another result.
 - [new-after-a-lookup](bug-new-after-a-lookup.md): `replayed: false` came after a lookup had given the outcome.
+- [new-folder-passes-for-upgraded](bug-new-folder-passes-for-upgraded.md): A gateway that was killed at its first start passed for an upgraded one.
 - [new-plan-is-the-refused-one](bug-new-plan-is-the-refused-one.md): After a call-off, the next plan counts as the refused one.
+- [no-room-for-marks](bug-no-room-for-marks.md): A bank with no room for accounts at its upgrade never marked its agents.
 - [node-key-missing](bug-node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
-- [old-committee-returns](bug-old-committee-returns.md): With `--void-lost-blocks`, what the old committee certifies when it returns is void.
+- [old-committee-returns](bug-old-committee-returns.md): With `--members-gone`, what the old committee certifies when it returns is void.
 - [old-disk-after-outage](bug-old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
 - [old-finalize-denied](bug-old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
+- [old-report-speaks-for-a-bank](bug-old-report-speaks-for-a-bank.md): The old report of an absent bank counted as its word.
 - [old-roster-pays-again](bug-old-roster-pays-again.md): `submit` paid a pacs.008 again if it started while its bank's host restarted.
 - [ordinary-files](bug-ordinary-files.md): Ordinary files were refused, and one was misreported.
 - [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
+- [overload-seed-drains-late](bug-overload-seed-drains-late.md): An overload's backlog drained a second too late.
 - [pending-message-after-move](bug-pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
 - [pledge-of-unseen-blocks](bug-pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
 - [port-of-a-stopped-node](bug-port-of-a-stopped-node.md): `bank move` and `add-spare` gave away the port of a stopped node.
@@ -232,7 +243,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [settled-message-rejected-after-upgrade](bug-settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
 - [share-in-standstill](bug-share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
 - [share-of-a-starved-thread](bug-share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
+- [signer-behind-the-next-ballot](bug-signer-behind-the-next-ballot.md): A bank that had accepted one ballot could not sign a later one with more blocks.
 - [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
+- [signer-of-2.0.0-cannot-cancel](bug-signer-of-2.0.0-cannot-cancel.md): A bank that had signed a restart under 2.0.0 could never cancel.
 - [simulated-start](bug-simulated-start.md): A simulated node heard messages before its start had returned.
 - [skipped-blocks-unaudited](bug-skipped-blocks-unaudited.md): A watcher never checked the blocks that it skipped.
 - [slow-after-blackout](bug-slow-after-blackout.md): Service did not resume within 10 s of a blackout on shared machines.
@@ -246,6 +259,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
 - [standby-reaches-few](bug-standby-reaches-few.md): A standby that reached too few members took a seat that worked.
 - [starved-watchers-redial](bug-starved-watchers-redial.md): Starved watchers lost their links again and again.
+- [steep-overload](bug-steep-overload.md): A steep overload outlasts its cause.
 - [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
 - [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
 - [tax-year-rejected-in-another-version](bug-tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
@@ -256,16 +270,19 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [transfer-across-a-fork](bug-transfer-across-a-fork.md): A state transfer carried a node across a fork.
 - [treasury-cancel-unlogged](bug-treasury-cancel-unlogged.md): A cancel with the treasury's token was not logged.
 - [twins-out-of-order](bug-twins-out-of-order.md): `submit` applied twins out of order after a stall.
+- [two-banks-one-bic](bug-two-banks-one-bic.md): The ledger admitted two banks with one BIC.
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.
 - [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.
 - [unlisted-debtor-refused](bug-unlisted-debtor-refused.md): `verify-message` refuses a true payment from a debtor that is not listed.
 - [unmounted-store](bug-unmounted-store.md): A `folder` store that was not mounted passed for an empty one.
+- [unpaid-twin-said-to-be-paid](bug-unpaid-twin-said-to-be-paid.md): A first twin that no bank paid was rejected as `paid_by_another_bank`.
 - [unproven-roster](bug-unproven-roster.md): Accounts were named by a roster that nobody had proven.
 - [unsealed-twins](bug-unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
 - [up-returns-early](bug-up-returns-early.md): `up` returned while banks were still opening, if one bank of their process was suspended.
 - [upgrade-leaves-paid-message-to-former-bank](bug-upgrade-leaves-paid-message-to-former-bank.md): After the upgrade from 2.0.0, a paid pacs.008 is left to a bank that never paid it.
+- [upgraded-former-bank-has-no-word](bug-upgraded-former-bank-has-no-word.md): No bank answered for an agent that moved before its first payment since the upgrade.
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
 - [watcher-keeps-sealed-history](bug-watcher-keeps-sealed-history.md): A watcher that was restored from an archive's backup kept all its sealed blocks.
