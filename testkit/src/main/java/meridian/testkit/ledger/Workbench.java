@@ -184,8 +184,13 @@ public final class Workbench {
 
     /// Executes a block with one act that every bank has approved.
     public ExecutedBlock govern(Change change) {
+        return ledger.execute(block(List.of(), List.of(approved(change))));
+    }
+
+    /// The act with which all the banks make this change.
+    public Bytes approved(Change change) {
         var proposal = new Proposal(random.nextLong(), timeMs + 60_000, change);
-        return ledger.execute(block(List.of(), List.of(new Act.Governance(proposal, approvalsOf(proposal)).toBytes())));
+        return new Act.Governance(proposal, approvalsOf(proposal)).toBytes();
     }
 
     /// Executes a block with an act that one bank makes alone.

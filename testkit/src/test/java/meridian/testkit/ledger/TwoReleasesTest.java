@@ -2,14 +2,23 @@ package meridian.testkit.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
 import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.evidence.Misbehaviour;
+import meridian.protocol.genesis.BankSecrets;
+import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Parameters;
+import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
@@ -17,6 +26,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +40,7 @@ class TwoReleasesTest {
                     bench.ledger().roster().committee().member(0).votingKey(),
                     new Misbehaviour(voteFor(Hash.ZERO), voteFor(bench.genesis().hash()), null))
             .toBytes());
-    private final Block block = Block.of(1, 1, 2, bench.ledger().commit().block(), bench.timeMs(), List.of(), acts);
+    private final Block block = inAnOldHeader(acts);
 
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
@@ -52,6 +62,54 @@ class TwoReleasesTest {
 
         assertNotEquals(wrong, bench.reloaded().audit(block, wrong).commit());
         assertNotEquals(wrong, bench.reloaded().replay(block, wrong).commit());
+    }
+
+    @Test
+    @KnownBug("the replay differs")
+    void soDoesOneThatAdmitsABankWithATreasuryKey() {
+        List<Bytes> admission = List.of(admissionOf("Fir", "FIRBDEFF"));
+        Block old = inAnOldHeader(admission);
+        Commit enacted =
+                bench.reloaded().execute(bench.block(List.of(), admission)).commit();
+        var known = new Commit(
+                1,
+                2,
+                enacted.timeMillis(),
+                old.hash(),
+                enacted.resultsRoot(),
+                enacted.stateRoot(),
+                enacted.historyRoot(),
+                null);
+        Ledger ledger = bench.ledger();
+
+        assertEquals(known, ledger.audit(old, known).commit(), "the replay differs");
+        assertNotNull(ledger.roster().bankNamed("Fir"));
+    }
+
+    /// A lying leader may still use the header of an earlier release.
+    @Test
+    @KnownBug("two banks have one BIC")
+    void noHeaderAdmitsASecondBankWithOneBic() {
+        bench.switchRules();
+        Bytes second = admissionOf("Elm", "FIRBDEFF");
+        bench.ledger().execute(bench.block(List.of(), List.of(admissionOf("Fir", "FIRBDEFF"))));
+        bench.ledger().execute(inAnOldHeader(List.of(second)));
+
+        assertNotNull(bench.ledger().roster().bankNamed("Fir"));
+        assertNull(bench.ledger().roster().bankNamed("Elm"), "two banks have one BIC");
+    }
+
+    private Block inAnOldHeader(List<Bytes> ordered) {
+        Commit last = bench.ledger().commit();
+        return Block.of(1, 1, last.height() + 1, last.block(), bench.timeMs(), List.of(), ordered);
+    }
+
+    private Bytes admissionOf(String name, String bic) {
+        var watcher = new BankSecrets.NodePlan(
+                "watcher-" + name, Role.WATCHER, new Address(name.toLowerCase(Locale.ROOT), 1));
+        BankSecrets bank = BankSecrets.create(
+                name, bic, List.of(watcher), _ -> fail(), Workbench.SCHEME, new SplittableRandom(name.hashCode()));
+        return bench.approved(new Change.AdmitBank(bank.description().bank()));
     }
 
     private Commit withStateOf(Block executed) {
