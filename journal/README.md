@@ -210,6 +210,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [preloaded-provider](bug-preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
 - [proposal-hid-keys](bug-proposal-hid-keys.md): A proposal could hide another bank's payment key.
 - [pruner-never-refills](bug-pruner-never-refills.md): A node set to `prune` never fetched blocks that no archive had signed for.
+- [quiet-start-keeps-quorum-apart](bug-quiet-start-keeps-quorum-apart.md): The quiet start kept a returning quorum apart for 12 s.
 - [reads-in-an-outage](bug-reads-in-an-outage.md): What was certified could not be read without a quorum.
 - [refusals-and-signatures-deadlock](bug-refusals-and-signatures-deadlock.md): Honest signatures and refusals of one plan stop the ledger for good.
 - [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.

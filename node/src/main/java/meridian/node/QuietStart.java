@@ -3,6 +3,7 @@ package meridian.node;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import meridian.node.hashing.VectorHashing;
@@ -22,6 +23,7 @@ import meridian.transport.network.TlsNetwork;
 ///
 /// A member ends this once the ledger has run for as long as it took to start. Another node ends it once more than f
 /// core and standby nodes have dialled it, which those of a running ledger do at once. Both end it after [#LONGEST].
+/// A member that finds another under a key that it does not know ends it at once, since it needs somebody's blocks.
 final class QuietStart {
     /// Service is owed within 10 s, and the proof of a cheat within 30 s even if the ledger stays down.
     static final Duration LONGEST = Duration.ofSeconds(12);
@@ -37,6 +39,7 @@ final class QuietStart {
     private volatile Duration length = LONGEST;
     private volatile boolean isOver;
     private boolean isWanted;
+    private Supplier<Map<String, String>> problems = Map::of;
 
     /// @param committees those that may be in office. Inside a swap there are two
     /// @param callers the core and standby nodes that have dialled in
@@ -71,6 +74,7 @@ final class QuietStart {
                 });
         long startNanos = loop.nanoTime();
         Supplier<Duration> elapsed = () -> Duration.ofNanos(loop.nanoTime() - startNanos);
+        quiet.heed(network::problems);
         network.dialOnly(quiet::mayDial);
         follower.listen(new FollowerListener() {
             @Override
@@ -79,6 +83,11 @@ final class QuietStart {
             }
         });
         loop.post(() -> quiet.poll(loop, elapsed));
+    }
+
+    /// Takes the reasons why dials have failed, by node. Call it before the first look.
+    void heed(Supplier<Map<String, String>> dialProblems) {
+        problems = dialProblems;
     }
 
     /// Any thread.
@@ -101,7 +110,8 @@ final class QuietStart {
         boolean hasSeat = hasSeat(self);
         boolean isCalled =
                 !hasSeat && callers.get().size() > committees.get().getFirst().faults();
-        if (isCalled || elapsed.compareTo(length) >= 0) {
+        boolean isOutOfDate = problems.get().values().stream().anyMatch(problem -> problem.startsWith("wrong_key"));
+        if (isCalled || isOutOfDate || elapsed.compareTo(length) >= 0) {
             LOG.log(Level.INFO, "the quiet start is over");
             isOver = true;
         }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -69,6 +70,18 @@ class QuietStartTest {
 
         assertEquals(1, wanted);
         assertTrue(standby.mayDial(A) && standby.mayDial(B));
+    }
+
+    @Test
+    void aMemberThatHasMissedAnothersNewKeyDialsEveryoneAtOnce() {
+        QuietStart member = started(A);
+        member.heed(() -> Map.of("b", "unreachable: nothing accepts the connection"));
+        member.look(ofSeconds(1));
+        assertFalse(member.mayDial(STANDBY));
+
+        member.heed(() -> Map.of("b", "wrong_key: that is not the key of b"));
+        member.look(ofSeconds(1));
+        assertTrue(member.mayDial(STANDBY));
     }
 
     @Test

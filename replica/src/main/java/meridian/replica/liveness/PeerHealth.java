@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerHealth {
     private static final int SAMPLES = 7;
 
+    /// A vote waits for two syncs at most, and even an idle ledger has a block every second.
+    private static final long VOTING_NANOS = 2 * Timing.HUNG_SYNC_NANOS + 1_000_000_000L;
+
     /// Another member, as this node sees it.
     ///
     /// @param certifiedHeight what it last claimed
@@ -47,6 +50,9 @@ public final class PeerHealth {
         long heartbeatNanos;
 
         @Nullable
+        Long votedNanos;
+
+        @Nullable
         Long demotedNanos;
     }
 
@@ -71,6 +77,8 @@ public final class PeerHealth {
         if (contact == null) return;
         contact.heardNanos = arrivedNanos;
         contact.disconnected = false;
+        if (message instanceof ConsensusMessage.Voted || message instanceof ConsensusMessage.Proposal)
+            contact.votedNanos = arrivedNanos;
         if (!(message instanceof Heartbeat heartbeat)) return;
         contact.heartbeat = heartbeat;
         contact.heartbeatNanos = arrivedNanos;
@@ -121,14 +129,14 @@ public final class PeerHealth {
     }
 
     private long slowestOfQuorum(int quorum, ToLongFunction<Contact> nanos, long nowNanos) {
-        long[] sorted = lively(nowNanos).mapToLong(nanos).sorted().toArray();
+        long[] sorted = ableToMake(quorum, nowNanos).mapToLong(nanos).sorted().toArray();
         return sorted.length == 0 ? 0 : sorted[Math.clamp(quorum - 2L, 0, sorted.length - 1)];
     }
 
     /// The time that the clocks of this many members have reached, among this node and those that it hears. The
     /// others' are carried forward by the monotonic clock, so a jump of this node's own does not take them along.
     public long timeReachedBy(int members, long ownMillis, long nowNanos) {
-        LongStream others = lively(nowNanos)
+        LongStream others = ableToMake(members, nowNanos)
                 .mapToLong(contact -> contact.clockMillis + (nowNanos - contact.heartbeatNanos) / 1_000_000);
         long[] clocks =
                 LongStream.concat(LongStream.of(ownMillis), others).sorted().toArray();
@@ -157,6 +165,14 @@ public final class PeerHealth {
                 contact.roundTripNanos,
                 height,
                 contact.clockOffsetMillis);
+    }
+
+    /// Those that vote, if they are so many together with this node. A member that is only heard is in no quorum.
+    private Stream<Contact> ableToMake(int members, long nowNanos) {
+        List<Contact> voting = lively(nowNanos)
+                .filter(contact -> contact.votedNanos != null && nowNanos - contact.votedNanos < VOTING_NANOS)
+                .toList();
+        return voting.size() + 1 >= members ? voting.stream() : lively(nowNanos);
     }
 
     /// A member that is fenced is heard too, but sends no heartbeat, and its last measurements say nothing.

@@ -5,7 +5,6 @@ import java.util.Deque;
 import meridian.replica.flow.Load;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
-import org.jspecify.annotations.Nullable;
 
 /// How long a leader is waited for. That follows the measured network and disks, doubles while views keep failing, and
 /// has a cap, so that service resumes promptly however long an outage was. It outlives epochs.
@@ -19,7 +18,6 @@ public final class Timeouts {
     private int viewsSinceFinalization;
     private long roundTripNanos;
     private long othersSyncNanos;
-    private @Nullable Long stormNanos;
 
     public Timeouts(Timing timing, Load load) {
         this.timing = timing;
@@ -32,19 +30,13 @@ public final class Timeouts {
         changesNanos.removeIf(changed -> nowNanos - changed > timing.nanos(Span.MEMORY));
     }
 
-    /// The slowest counts while this node [#isWary].
+    /// A liar may claim quick syncs and send votes that count for nothing. So the slowest member's syncs are allowed
+    /// for while more views in a row have failed than liars could lead.
     ///
     /// @param quorumNanos what the others of the quickest quorum need for a sync
     /// @param slowestNanos the same for all the others
-    public void othersSync(long quorumNanos, long slowestNanos, long nowNanos) {
-        if (recentChanges() > faults + 1) stormNanos = nowNanos;
-        othersSyncNanos = isWary(nowNanos) ? slowestNanos : quorumNanos;
-    }
-
-    /// Whether more views have lately failed than liars could explain. A member of the quickest quorum may then be
-    /// one that is heard and does not vote.
-    public boolean isWary(long nowNanos) {
-        return stormNanos != null && nowNanos - stormNanos < timing.nanos(Span.DEMOTION);
+    public void othersSync(long quorumNanos, long slowestNanos) {
+        othersSyncNanos = failedViews() > faults ? slowestNanos : quorumNanos;
     }
 
     public void viewChanged(long nowNanos) {
@@ -96,13 +88,9 @@ public final class Timeouts {
         return Math.max(load.syncNanos(), othersSyncNanos);
     }
 
-    private int recentChanges() {
-        return Math.max(viewsSinceFinalization, changesNanos.size());
-    }
-
     /// The first f changes are free, since f bad leaders in a row say nothing about the network.
     private long allowing(long nanos, long nowNanos) {
-        int doublings = Math.max(0, recentChanges() - faults);
+        int doublings = Math.max(0, Math.max(viewsSinceFinalization, changesNanos.size()) - faults);
         return Math.max(nanos, Math.min(nanos << doublings, timing.nanos(Span.MAX_TIMEOUT))) + load.lagNanos(nowNanos);
     }
 }

@@ -235,8 +235,7 @@ final class EpochService {
         node.timeouts()
                 .othersSync(
                         node.health().quorumSyncNanos(committee.quorum(), tickedNanos),
-                        node.health().quorumSyncNanos(committee.size(), tickedNanos),
-                        tickedNanos);
+                        node.health().quorumSyncNanos(committee.size(), tickedNanos));
         node.timeouts()
                 .measured(
                         committee.faults(),

@@ -178,7 +178,7 @@ final class Proposer {
                 parent != null && follows ? parent.proposedNanos() : nowNanos - timing.nanos(Span.IDLE_INTERVAL);
         turnView = consensus.view();
         isIdle = false;
-        heedsEveryClock = node.timeouts().failedViews() > 0 || node.timeouts().isWary(nowNanos);
+        heedsEveryClock = node.timeouts().failedViews() > 0;
     }
 
     private long timeToStampMillis() {

@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,15 +15,16 @@ import meridian.replica.seat.OrderingSettings;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.network.Interference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Timeouts, swaps and new keys allow for the disks that the quorum needs. There are four members.
+/// Timeouts, swaps and new keys allow for the disks that the quorum needs.
 class SlowDisksTest {
     @Test
     void twoSlowDisksStartNoStormOfViewChanges() {
-        Consortium consortium = busyWith(0);
+        Consortium consortium = busyWith(4, 0);
         consortium.members().subList(1, 3).forEach(member -> member.disk().slowSyncs(ofSeconds(1)));
         consortium.runFor(ofSeconds(10));
         assertCalmFor20Seconds(consortium);
@@ -31,7 +33,7 @@ class SlowDisksTest {
     @ParameterizedTest
     @ValueSource(ints = {700, 1000, 1500})
     void aDeadMemberIsReplacedWhileTheQuorumNeedsASlowDisk(int syncMillis) {
-        Consortium consortium = busyWith(1);
+        Consortium consortium = busyWith(4, 1);
         List<SimNode> members = consortium.members();
         members.get(1).disk().steadySyncs(ofMillis(syncMillis));
         consortium.runFor(ofSeconds(2));
@@ -47,7 +49,7 @@ class SlowDisksTest {
     @ParameterizedTest
     @ValueSource(ints = {600, 1000, 1500})
     void aWipedMemberGetsItsKeyWhileTheQuorumNeedsASlowDisk(int syncMillis) {
-        Consortium consortium = busyWith(0);
+        Consortium consortium = busyWith(4, 0);
         List<SimNode> members = consortium.members();
         members.get(1).disk().steadySyncs(ofMillis(syncMillis));
         consortium.runFor(ofSeconds(2));
@@ -81,9 +83,47 @@ class SlowDisksTest {
         assertCalmFor20Seconds(consortium);
     }
 
+    @Test
+    void aSlowDiskThatNoQuorumNeedsStretchesNoTimeoutAfterAStorm() {
+        Consortium consortium = afterAStorm(7, member -> member.disk().steadySyncs(ofSeconds(2)));
+        SimNode leader = consortium.leader();
+        consortium.network().drop(sent -> sent.isFrom(leader));
+        long view = consortium.view();
+
+        consortium.within(ofSeconds(4)).await("the next view", () -> consortium.view() > view);
+    }
+
+    @Test
+    void norDoesASlowClockThatNoneNeedsHoldLedgerTime() {
+        Consortium consortium = afterAStorm(4, member -> member.setClockError(ofHours(-1)));
+        SimNode right = consortium.members().getFirst();
+        long before = right.replica().follower().status().certifiedTimeMillis();
+        consortium.runFor(ofSeconds(10));
+
+        long passed = right.replica().follower().status().certifiedTimeMillis() - before;
+        assertTrue(passed > 7000, "ledger time went on by " + passed + " ms");
+    }
+
+    /// The last member has the fault. Leaders are then cut off in turn, until f+3 views have ended.
+    private static Consortium afterAStorm(int seats, Consumer<SimNode> fault) {
+        Consortium consortium = busyWith(seats, 0);
+        fault.accept(consortium.members().getLast());
+        consortium.runFor(ofSeconds(5));
+        for (int i = 0; i < seats / 3 + 3; i++) {
+            SimNode leader = consortium.leader();
+            long view = consortium.view();
+            Interference cut = consortium.network().drop(sent -> sent.isFrom(leader));
+            consortium.within(ofSeconds(20)).await("the next view", () -> consortium.view() > view);
+            cut.end();
+            consortium.runFor(ofMillis(500));
+        }
+        consortium.runFor(ofSeconds(15));
+        return consortium;
+    }
+
     /// The last member is heard as often as ever, and sends no votes.
     private static Consortium withAMuteMember(boolean sendsHeartbeats, Consumer<SimNode> faultOfAnother) {
-        Consortium consortium = busyWith(0);
+        Consortium consortium = busyWith(4, 0);
         faultOfAnother.accept(consortium.members().get(1));
         consortium.runFor(ofSeconds(2));
         SimNode mute = consortium.members().get(3);
@@ -106,9 +146,9 @@ class SlowDisksTest {
     }
 
     /// Each new segment takes several syncs, so they have their real size.
-    private static Consortium busyWith(int standbys) {
+    private static Consortium busyWith(int seats, int standbys) {
         Consortium consortium = Simulation.withSeed(1)
-                .cores(4)
+                .cores(seats)
                 .standbys(standbys)
                 .banks(2)
                 .tuned(tuning -> tuning.with(
