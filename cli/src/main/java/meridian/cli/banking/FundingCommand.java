@@ -111,7 +111,7 @@ public final class FundingCommand extends CommandGroup {
                 json.put("expires_ms", consent.expiresMs())
                         .put("signature", consent.signature().toString());
             } else if (!wasUnsigned) {
-                Terminal.note(bank + " has no treasury key, so its approval counts only under version 1 of the rules;"
+                Terminal.note(bank + " has no treasury key, without which the members decline its approval;"
                         + " see 'meridian bank rotate-key treasury'");
             }
             requests.add(new Request(bank, bank, json));

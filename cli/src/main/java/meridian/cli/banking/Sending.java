@@ -1,5 +1,6 @@
 package meridian.cli.banking;
 
+import java.util.HashSet;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -157,7 +158,7 @@ final class Sending {
 
     /// The same with several requests under way, so that only each bank's operations keep their order.
     ///
-    /// @param firsts go one at a time. If the id of one is cancelled or another operation's, the rest are not sent
+    /// @param firsts go one at a time. If the id of one is cancelled or another operation's, its bank's rest is not sent
     void sendMany(List<Request> firsts, Stream<Request> rest) throws IOException, InterruptedException {
         send(firsts, rest, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
     }
@@ -169,14 +170,14 @@ final class Sending {
         var progress = new Progress();
         var seriesByBank = new HashMap<String, Series>();
         try (var http = new ClusterHttp(cluster)) {
-            boolean isCalledOff = false;
-            for (int i = 0; i < firsts.size() && !isCalledOff; i++) {
+            var calledOff = new HashSet<String>();
+            for (int i = 0; i < firsts.size() && leftOpen == null; i++) {
                 Answered first = exchange(cluster, http, Parcel.in(new Series(), List.of(firsts.get(i))));
                 print(first, tally);
-                isCalledOff = first.answers.stream()
-                        .anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED);
+                if (first.answers.stream().anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED))
+                    calledOff.add(firsts.get(i).bank);
             }
-            (isCalledOff ? Stream.<Request>empty() : requests)
+            requests.filter(request -> !calledOff.contains(request.bank))
                     .gather(Gatherers.windowFixed(BankGateway.MAX_PER_REQUEST))
                     .flatMap(window -> byBank(window).stream())
                     .takeWhile(_ -> leftOpen == null)

@@ -1,5 +1,7 @@
 package meridian.testkit.live;
 
+import meridian.cli.Main;
+import meridian.testkit.KnownBug;
 import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -187,21 +189,36 @@ class BallotsTest extends CeremonySandbox {
     /// Every data folder goes back to before the change, and a thief reports with the old key.
     @Test
     void aBankThatHasLostItsDataRefusesAReportUnderAKeyThatItSawReplaced() throws Exception {
-        for (String node : LOST) Files.move(root.resolve(node), dataOf(node));
         Path key = dir.resolve("banks/B04/governance.key");
         byte[] stolen = Files.readAllBytes(key);
-        DurableFiles.copy(dataOf("core-1"), root.resolve("before"));
-        run("up");
-        run("bank rotate-key governance --bank B04");
-        run("down");
-        for (String node : REVERSED) DurableFiles.deleteTree(dataOf(node));
-        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
-        Files.move(root.resolve("before"), dataOf("core-1"));
+        loseTheNewKeysBlocks(List.of("B04"));
         Files.write(key, stolen);
 
         report();
         run(plan(first));
         fails("the report of B04 is signed with a key that has been replaced", "restart sign " + first);
+    }
+
+    @Test
+    @KnownBug("the banks cannot plan")
+    void banksRestartWithTheKeysThatTheyHoldThoughNoCopyOfTheLedgerHasThem() throws Exception {
+        loseTheNewKeysBlocks(List.of("B03", "B04"));
+
+        String reporting = "restart report --highest-seen 0 --out " + root + " --dir " + dir;
+        assertEquals(0, Main.run(reporting.split(" ", -1)), "the banks cannot plan");
+        assertEquals(0, Main.run((plan(first) + " --dir " + dir).split(" ", -1)), "the banks cannot plan");
+    }
+
+    /// These banks replace their governance keys, and only a copy of core-1 from before is left.
+    private void loseTheNewKeysBlocks(List<String> banks) throws IOException {
+        for (String node : LOST) Files.move(root.resolve(node), dataOf(node));
+        DurableFiles.copy(dataOf("core-1"), root.resolve("before"));
+        run("up");
+        for (String bank : banks) run("bank rotate-key governance --bank " + bank);
+        run("down");
+        for (String node : REVERSED) DurableFiles.deleteTree(dataOf(node));
+        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
+        Files.move(root.resolve("before"), dataOf("core-1"));
     }
 
     private void report() {

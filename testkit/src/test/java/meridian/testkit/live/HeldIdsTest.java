@@ -79,6 +79,16 @@ class HeldIdsTest {
     }
 
     @Test
+    void aCancelAtOneBankStopsAnAccountCommandThereAlone() throws Exception {
+        UUID id = randomUUID();
+        cluster.run("cancel B02", id).succeeded();
+        cluster.run("account open B01-811 B01-812 B02-811 B02-812 --id", id).failedWith("cancelled");
+
+        assertEquals(200, cluster.get("B01", "/v1/accounts/B01-812").code());
+        assertEquals(404, cluster.get("B02", "/v1/accounts/B02-812").code());
+    }
+
+    @Test
     void cancelSpeaksForSeveralAccounts() throws Exception {
         UUID id = randomUUID();
         cluster.run("cancel B01", id).succeeded();
