@@ -122,6 +122,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [branch-paid-twice-after-upgrade](bug-branch-paid-twice-after-upgrade.md): After the upgrade, a branch's new bank paid again what its head office's bank had paid.
 - [call-off-after-new-keys](bug-call-off-after-new-keys.md): A signer cannot be freed by banks that have since replaced their governance keys.
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
+- [cancel-half-runs-another-bank](bug-cancel-half-runs-another-bank.md): A cancel at one bank cut an `account` command short at the others.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
 - [client-sticks-to-a-401](bug-client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
@@ -194,6 +195,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [new-after-a-lookup](bug-new-after-a-lookup.md): `replayed: false` came after a lookup had given the outcome.
 - [new-folder-passes-for-upgraded](bug-new-folder-passes-for-upgraded.md): A gateway that was killed at its first start passed for an upgraded one.
 - [new-plan-is-the-refused-one](bug-new-plan-is-the-refused-one.md): After a call-off, the next plan counts as the refused one.
+- [no-ceremony-below-new-keys](bug-no-ceremony-below-new-keys.md): No ceremony can be signed below a third of the banks' new governance keys.
 - [no-room-for-marks](bug-no-room-for-marks.md): A bank with no room for accounts at its upgrade never marked its agents.
 - [node-key-missing](bug-node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
 - [old-committee-returns](bug-old-committee-returns.md): With `--members-gone`, what the old committee certifies when it returns is void.
@@ -273,6 +275,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [twins-out-of-order](bug-twins-out-of-order.md): `submit` applied twins out of order after a stall.
 - [two-banks-one-bic](bug-two-banks-one-bic.md): The ledger admitted two banks with one BIC.
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
+- [uetr-takes-the-registers-ids](bug-uetr-takes-the-registers-ids.md): A customer's UETR could take an id of the register of agents.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.
 - [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.

@@ -1,6 +1,5 @@
 package meridian.cli.banking;
 
-import java.util.HashSet;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -158,7 +158,7 @@ final class Sending {
 
     /// The same with several requests under way, so that only each bank's operations keep their order.
     ///
-    /// @param firsts go one at a time. If the id of one is cancelled or another operation's, its bank's rest is not sent
+    /// @param firsts go one at a time. If one's id is cancelled or another operation's, its bank sends no more
     void sendMany(List<Request> firsts, Stream<Request> rest) throws IOException, InterruptedException {
         send(firsts, rest, Series.MOST_UNDER_WAY, new Tally(Answer::isApplied));
     }
@@ -174,7 +174,8 @@ final class Sending {
             for (int i = 0; i < firsts.size() && leftOpen == null; i++) {
                 Answered first = exchange(cluster, http, Parcel.in(new Series(), List.of(firsts.get(i))));
                 print(first, tally);
-                if (first.answers.stream().anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED))
+                if (first.answers.stream()
+                        .anyMatch(answer -> !answer.isApplied() && answer.status() != Status.DECLINED))
                     calledOff.add(firsts.get(i).bank);
             }
             requests.filter(request -> !calledOff.contains(request.bank))

@@ -163,7 +163,7 @@ public final class InstructionJson {
         AccountId from = isWhole || fields.has("from") ? words.ownAccount(fields.text("from")) : null;
         AccountId to = isWhole || fields.has("to") ? words.account(fields.text("to")) : null;
         return new Instruction(
-                Vocabulary.id(fields.text("id")),
+                Vocabulary.newId(fields.text("id")),
                 content(fields.text("content")),
                 variants(fields),
                 from,

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.AccountId;
@@ -51,7 +52,7 @@ record Mark(String meaning, Agent agent) {
 
     /// The id of an operation about it, which every gateway of a bank derives alike.
     UUID id(String step) {
-        return Ids.derived(hash(step));
+        return Vocabulary.reserved(Ids.derived(hash(step)));
     }
 
     private Hash hash(String step) {

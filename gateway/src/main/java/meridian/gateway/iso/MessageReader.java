@@ -236,10 +236,11 @@ final class MessageReader {
     }
 
     private UUID uetr(String text) {
+        if (!Vocabulary.isId(text)) throw malformed("the UETR '" + text + "' is not a UUID");
         try {
-            return Vocabulary.id(text);
-        } catch (Invalid _) {
-            throw malformed("the UETR '" + text + "' is not a UUID");
+            return Vocabulary.newId(text);
+        } catch (Invalid e) {
+            throw malformed("the UETR '" + text + "' cannot be used: " + e.getMessage());
         }
     }
 

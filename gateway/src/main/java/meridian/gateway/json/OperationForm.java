@@ -52,7 +52,7 @@ public final class OperationForm {
                 throw new Invalid("unknown_field", "'" + name + "' does not belong to " + kind.label());
             }
         }
-        UUID id = Vocabulary.id(fields.text("id"));
+        UUID id = kind == Kind.CANCEL ? Vocabulary.id(fields.text("id")) : Vocabulary.newId(fields.text("id"));
         return switch (kind) {
             case TRANSFER -> OrderForm.TRANSFER.reader().apply(fields, words);
             case CANCEL -> new Operation.Cancel(id);

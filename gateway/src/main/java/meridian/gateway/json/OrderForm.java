@@ -15,7 +15,7 @@ public record OrderForm(List<String> fields, BiFunction<Fields, Vocabulary, Oper
 
     private static Operation transfer(Fields fields, Vocabulary vocabulary) {
         return new Operation.Transfer(
-                Vocabulary.id(fields.text("id")),
+                Vocabulary.newId(fields.text("id")),
                 vocabulary.ownAccount(fields.text("from")),
                 vocabulary.account(fields.text("to")),
                 vocabulary.amount(fields.text("amount")),

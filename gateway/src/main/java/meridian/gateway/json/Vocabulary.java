@@ -23,6 +23,18 @@ public record Vocabulary(Roster roster, int bank, int decimals, Runnable beforeU
         throw new Invalid("invalid_id", "an id is a UUID, written as 8-4-4-4-12 hexadecimal digits");
     }
 
+    /// The id of a new operation that a caller asks for. Whoever could use a reserved one could speak for the bank.
+    public static UUID newId(String text) {
+        UUID id = id(text);
+        if (!id.equals(reserved(id))) return id;
+        throw new Invalid("invalid_id", "ids that begin with 6d61726b-7321-f are reserved");
+    }
+
+    /// Moves an id among those that the gateway keeps for operations of its own.
+    public static UUID reserved(UUID id) {
+        return new UUID(0x6d61726b7321f000L | (id.getMostSignificantBits() & 0xfff), id.getLeastSignificantBits());
+    }
+
     /// Only the full 8-4-4-4-12 form. The JDK would also take `1-2-3-4-5`, so that two spellings named one id, and a
     /// cut-off id became another payment.
     public static boolean isId(String text) {

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import meridian.testkit.KnownBug;
 import meridian.testkit.TestPorts;
 import meridian.transport.process.FolderLock;
@@ -49,7 +50,7 @@ class AgentMarksTest {
 
         enact("suspend B04");
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
-        cluster.run("cancel B01 b217172d-9867-899f-93f7-7fecd7bf70ed").succeeded();
+        cluster.run("cancel B01 6d61726b-7321-f99f-93f7-7fecd7bf70ed").succeeded();
         enact("reinstate B04");
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         enact("suspend B04");
@@ -62,6 +63,19 @@ class AgentMarksTest {
     void noBankHoldsBackAnothersPayment() throws Exception {
         cluster.run("account open B04-151325292875040").succeeded();
         assertEquals("ACSC", submit("MARKED", "B01", payment(member("MARKED"))), "held back by a false mark");
+    }
+
+    /// The id is the one by which a bank disregards the marks of B04.
+    @Test
+    void noPaymentTakesAnIdOfTheRegister() throws Exception {
+        String id = "6d61726b-7321-f99f-93f7-7fecd7bf70ed";
+        String message = pacs008("taken", transaction(UUID.fromString(id), "B02-1", "B03-1", "1"));
+
+        cluster.run("submit", Files.writeString(dir.resolve("taken.xml"), message))
+                .failedWith("are reserved");
+        cluster.run("pay B02-1 B03-1 1.00 --id", id).failedWith("invalid_id");
+        cluster.run("account open B02-777 --id", id).failedWith("invalid_id");
+        assertEquals(404, cluster.get("B02", "/v1/transfers/" + id).code());
     }
 
     @Test

@@ -1,7 +1,5 @@
 package meridian.testkit.live;
 
-import meridian.cli.Main;
-import meridian.testkit.KnownBug;
 import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -9,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import meridian.cli.Main;
 import meridian.cli.consortium.OwnNodes;
 import meridian.cli.restart.RestartFiles;
 import meridian.protocol.committee.Member;
+import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import org.junit.jupiter.api.BeforeEach;
