@@ -23,7 +23,10 @@ final class TransferPrice {
 
     /// Call now and then while the node has a state.
     void look(long executedHeight, long executedWork, long nowNanos) {
-        if (fetched != null && executedHeight >= fetched.height()) {
+        if (fetched != null && executedHeight < fetched.height()) {
+            // The old state is still replaying, so this time is no cost of the transfer.
+            fetched = new Fetched(fetched.height(), fetched.work(), fetched.tookNanos(), nowNanos);
+        } else if (fetched != null) {
             trial = new Trial(fetched.work(), nowNanos + fetched.tookNanos() + (nowNanos - fetched.endedNanos()));
             fetched = null;
         } else if (trial != null && nowNanos - trial.untilNanos() >= 0) {

@@ -129,6 +129,24 @@ class StateTransferTest {
         assertEquals(heights.stream().distinct().toList(), heights);
     }
 
+    /// A starved node can take seconds over one block, and a fetched state waits behind that.
+    @Test
+    void aStateThatWaitedForALongBlockDoesNotPutOffTheNextTransfer() {
+        Consortium consortium = busy(plan(20).standbys(1));
+        SimNode empty = emptied(consortium, "standby-1");
+        var chunks = watch(consortium, Chunk.class, sent -> sent.isTo(empty));
+        var state = consortium.network().hold(sent -> sent.isTo(empty) && sent.carries(Chunk.class));
+        withholdBlocks(consortium, empty);
+        empty.start();
+        consortium.await("a transfer to begin", () -> !chunks.isEmpty());
+        empty.holdUp("execution", ofSeconds(8));
+        state.end();
+        consortium.within(ofSeconds(9)).await("the state", () -> empty.height() > 0);
+        long stale = empty.height();
+
+        consortium.within(ofSeconds(3)).await("a newer state", () -> empty.height() > stale);
+    }
+
     /// The block log is synced late, so it may report its few old blocks after a newer state has been loaded.
     @Test
     void aMemberThatStoresOldBlocksJustBeforeItLoadsALaterEpochsStateTakesItsSeat() {
