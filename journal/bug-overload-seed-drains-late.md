@@ -10,8 +10,3 @@ kept coming, and made the ledger seem to move without it. The view then ended, a
 **Not fixed.** A member could stay while no new block becomes final, but it was 18 blocks behind and had no CPU for both. That was not tried.
 
 **Test.** The seed, which any change may shift. `KnownStopsTest.aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes` holds the same promise, and is expected to fail.
-
-## A starved member that is late
-
-Seed 7600127 of `faults` fails on af2567d7, f8edba59 and 30ada064, and passes on b6848aff. The banks are served, but a member with 0.31 cores is not level in 20 s. It had fetched
-a state and the proof of its lineage by 8.5 s, and loaded it only at 15.8 s. Why the load came so late was not traced. It looks like seed 311837 in [overload.md](overload.md), and is open.

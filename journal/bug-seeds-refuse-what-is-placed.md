@@ -16,6 +16,9 @@ The rules on looks are deleted. HTTP, the SDK, TypeScript and the commands only 
 
 **Test.** `ProvenRefusalsTest`, and `UnknownFateTest.aWriterThatMissesTheEndOfAnOutageKnowsNoFateForWhatItsSpareThenPaid` for the seeds' case. These four failed before.
 
+**Two more seeds** of `faults` were traced on their own commits, both from before the fix: 7000816 on b6848aff and 7100264 on 1eb43f18. In each a writer that knew of its twin had
+missed a takeover, and said `refused no_quorum` by the rule on looks, 1 s and 0.5 s after the twin began to write. That is the same cause.
+
 **Cost.** A refusal takes a round trip, and an `unknown` up to a second at a writer that was just cut off. `Polled` has 32 more bytes.
 A bank with two gateways gets `unknown` whenever more than f members are down, and now gets `refused` in an overload.
 
