@@ -45,7 +45,8 @@ final class BacklogLimit {
         return refuses;
     }
 
-    private double certifiedLately(long nowNanos) {
+    /// About how many operations the last second has certified.
+    double certifiedLately(long nowNanos) {
         return certifiedLately * StrictMath.exp((certifiedNanos - nowNanos) / HORIZON_NANOS);
     }
 }

@@ -41,6 +41,9 @@ final class Outbox {
     /// However little of a bank's is certified in an overload, it may have this part of its queue under way.
     private static final int LEAST_BACKLOG_DIVISOR = 100;
 
+    /// However little has been certified lately, this part of the queue or a full batch may be in flight.
+    private static final int LEAST_WINDOW_DIVISOR = 10;
+
     private static final int LARGE_BATCH_BYTES = 16 << 10;
 
     private final Environment environment;
@@ -121,7 +124,9 @@ final class Outbox {
 
     /// Whether the window may soon hold up what is queued.
     boolean isHalfFull() {
-        return 2 * inFlight.size() >= settings.windowBatches() || 2 * inFlightBytes >= Limits.WINDOW_BYTES;
+        return 2 * inFlight.size() >= settings.windowBatches()
+                || 2 * inFlightBytes >= Limits.WINDOW_BYTES
+                || outrunsLedger(2L * inFlightOperations);
     }
 
     int batchesInFlight() {
@@ -282,7 +287,15 @@ final class Outbox {
     private boolean fitsWindow(Parcel next) {
         // The margin covers a batch's header.
         return inFlight.size() < settings.windowBatches()
-                && inFlightBytes + next.sizeBytes() + 256 <= Limits.WINDOW_BYTES;
+                && inFlightBytes + next.sizeBytes() + 256 <= Limits.WINDOW_BYTES
+                && !outrunsLedger(inFlightOperations);
+    }
+
+    /// A signed batch cannot be shed, and a steep overload would fill the window before it shows. So the window opens
+    /// only as fast as certificates come back, which doubles it with each round trip.
+    private boolean outrunsLedger(long operations) {
+        int least = Math.max(settings.maxBatchOperations(), settings.maxQueuedOperations() / LEAST_WINDOW_DIVISOR);
+        return operations > least && operations > limit.certifiedLately(loop.nanoTime());
     }
 
     private long oldestAgeNanos() {

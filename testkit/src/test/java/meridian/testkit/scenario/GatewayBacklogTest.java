@@ -24,6 +24,7 @@ import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.search.Overload;
 import org.junit.jupiter.api.Test;
 
 /// A gateway with a backlog must not add to the load that caused it.
@@ -132,6 +133,34 @@ class GatewayBacklogTest {
         consortium.within(ofSeconds(5)).awaitAnswers(accepted);
         consortium.awaitCertificate(alice.pay(bob, 1));
         assertEquals(accepted.size() + 1, bob.certifiedBalance());
+    }
+
+    @Test
+    void aBurstIsSignedOnlyAsFastAsCertificatesComeBack() {
+        Consortium small = Simulation.withSeed(7)
+                .tuned(tuning -> tuning.with(
+                        ClientSettings.DEFAULT.withMaxBatchOperations(10).withMaxQueuedOperations(1000)))
+                .start();
+        SimBank sender = small.bank(0);
+        var stall = small.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+        List<Payment> burst = sender.submit(Stream.generate(() -> new Operation.Transfer(
+                        sender.newId(),
+                        sender.account(0).id(),
+                        sender.account(1).id(),
+                        1))
+                .limit(900)
+                .toList());
+        small.runFor(ofMillis(500));
+        assertEquals(11, sender.gateway().core().status().batchesInFlight());
+
+        stall.end();
+        small.within(ofMillis(500)).awaitAnswers(burst);
+        assertTrue(burst.stream().allMatch(Payment::isCertified));
+    }
+
+    @Test
+    void aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes() {
+        Overload.withFullWindows(37).play();
     }
 
     @Test

@@ -16,17 +16,10 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
-import meridian.testkit.simulation.search.Overload;
 import org.junit.jupiter.api.Test;
 
 /// The README's known issues in which the ledger stops, or is late to resume.
 class KnownStopsTest {
-    @Test
-    @KnownBug("a light load is not served")
-    void aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes() {
-        Overload.withFullWindows(37).play();
-    }
-
     /// No design with a certificate of 3f votes has a cure: see the journal.
     @Test
     @KnownBug("waited 10000 ms")
