@@ -1,17 +1,24 @@
 # A steep overload outlasts its cause
 
-**Found by** `testkit/drills/overload` and the simulator. It is open. [The earlier work](overload.md) has the cures so far.
+**Found by** `testkit/drills/overload` and the simulator. It is fixed in the simulator, and the drill was not run again. [The earlier work](overload.md) has the other cures.
 
-**How it shows.** Thirty banks with full windows are not served 5 s after the overload has ended.
+**How it showed.** Thirty banks with full windows were not served 5 s after the overload had ended.
 
 **Cause,** from counting the gateways' queues each second in seed 37. Within the first second the gateways sign 900 batches, before any of them can know of an
 overload. That ledger, with its starved members, certifies about 50 a second. Behind them 15,000 transfers are queued, which refill the windows for the next fourteen seconds.
 A signed batch cannot be shed, and a queued transfer is not.
 
-**To try.** A window that starts small and grows with what is certified, and refusing what has been queued unsigned for over a second. Neither was built: the first changes
-how every burst is served, and there was no time to measure that.
+**Fix.** The window opens only as fast as certificates come back. A gateway stops signing while it has more in flight than the last second certified, unless that is within a full
+batch or a tenth of its queue: 10,000 operations by default. The rest waits unsigned, where it counts against the queue and shows the overload after a second.
 
-**Test.** `KnownStopsTest.aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes`.
+**Test.** `GatewayBacklogTest.aBurstIsSignedOnlyAsFastAsCertificatesComeBack` and `aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes`, which both failed before. With full windows,
+seeds 37 and 77 failed before and 117 passed. Now those pass, and 157 and 197. So did 80 fresh overloads, 20 of them with thirty banks, and 100 fresh seeds of `faults`.
+
+**Cost.** A burst of over 10,000 operations after a silence takes more round trips, since the window doubles with each. Until it has opened, a gateway takes about 110,000
+operations before it refuses, where it took about twice that. In a stall, a bank with that much in flight is told `overloaded` sooner. None of this was timed.
+
+**Left.** What is queued in the first second is still not shed. With the default queue that can be 100,000 operations for each bank, so the drill may well gain less than the
+simulator, whose queues are small. Refusing what has waited unsigned for over a second was not built.
 
 **Two drills that fail for lack of CPU.** `testkit/drills/maintenance` on eight cores had 57,486 of 7.2 million transfers refused as `overloaded`, in one run. All of those
 came in the first nine seconds of the load, when every JVM was cold, and all were applied on retry. Its longest wait was 55 s, which was not traced.
