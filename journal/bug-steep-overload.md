@@ -15,7 +15,8 @@ batch or a tenth of its queue: 10,000 operations by default. The rest waits unsi
 seeds 37 and 77 failed before and 117 passed. Now those pass, and 157 and 197. So did 80 fresh overloads, 20 of them with thirty banks, and 100 fresh seeds of `faults`.
 
 **Cost.** A burst of over 10,000 operations after a silence takes more round trips, since the window doubles with each. Until it has opened, a gateway takes about 110,000
-operations before it refuses, where it took about twice that. In a stall, a bank with that much in flight is told `overloaded` sooner. None of this was timed.
+operations before it refuses, where it took about twice that. In a stall, a bank with that much in flight is told `overloaded` sooner. It was not timed against the old window.
+On real processes, with four members and four banks on eight cores, `bench --schedule 0x4,200000x1 --seconds 15` had nothing refused or wrong, and a p99 of 222 ms, in one run.
 
 **Left.** What is queued in the first second is still not shed. With the default queue that can be 100,000 operations for each bank, so the drill may well gain less than the
 simulator, whose queues are small. Refusing what has waited unsigned for over a second was not built.
