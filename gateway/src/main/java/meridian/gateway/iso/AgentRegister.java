@@ -61,19 +61,22 @@ final class AgentRegister {
     }
 
     /// A bank that had an agent before the upgrade claims it for a mere question too, since it answers for what it
-    /// settled then.
+    /// settled then. So does one whose claim was cut short, since its mark leaves the agent to no other.
     private CompletableFuture<Void> claim(List<Agent> agents, Predicate<Agent> isWanted) {
         return inheritance.recorded(ledger).thenCompose(isRecorded -> {
             if (!isRecorded) {
                 agents.forEach(agent -> results.put(agent, Claims.Result.BLOCKED));
                 return CompletableFuture.allOf();
             }
-            return Inheritance.thatStoodHere(
-                            agents.stream().filter(isWanted.negate()).toList(), ledger)
-                    .thenCompose(old -> {
+            List<Agent> askedAbout = agents.stream().filter(isWanted.negate()).toList();
+            return Inheritance.thatStoodHere(askedAbout, ledger)
+                    .thenCombine(
+                            Claims.begunAmong(askedAbout, ledger),
+                            (old, begun) -> isWanted.or(old::contains).or(begun::contains))
+                    .thenCompose(isClaimed -> {
                         CompletableFuture<Void> done = CompletableFuture.allOf();
                         for (List<Agent> some : agents.stream()
-                                .filter(isWanted.or(old::contains))
+                                .filter(isClaimed)
                                 .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
                                 .toList()) {
                             done = done.thenCompose(_ -> new Claims(ledger, results).make(some));

@@ -1,11 +1,16 @@
 package meridian.gateway.iso;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.client.Answer;
@@ -25,6 +30,7 @@ import meridian.protocol.roster.Roster;
 /// Each step returns the agents that are still in the running, and notes the result of the others.
 final class Claims {
     private static final System.Logger LOG = System.getLogger(Claims.class.getName());
+    private static final String OPEN = "open";
 
     enum Result {
         WON,
@@ -33,22 +39,24 @@ final class Claims {
         BLOCKED
     }
 
-    /// Of one agent: the marks that are tested at every rival, and from which of the bank's own.
-    private record Tests(Mark payer, List<Mark> marks) {
-        static Tests first(Agent agent) {
+    /// Of one agent: the marks that are tested at each of its rivals, and from which of the bank's own.
+    private record Tests(Mark payer, List<Mark> marks, List<Bank> rivals) {
+        static Tests first(Agent agent, Mark tester, List<Bank> rivals) {
             return new Tests(
-                    Mark.TESTER,
+                    tester,
                     Stream.concat(Stream.of(Mark.claiming(agent)), Mark.inheritedBy(agent).stream())
-                            .toList());
+                            .toList(),
+                    rivals);
         }
 
-        static Tests deciding(Agent agent) {
-            return new Tests(Mark.claiming(agent), List.of(Mark.claiming(agent)));
+        static Tests deciding(Agent agent, List<Bank> rivals) {
+            return new Tests(Mark.claiming(agent), List.of(Mark.claiming(agent)), rivals);
         }
     }
 
     private final LedgerCalls ledger;
     private final Map<Agent, Result> results;
+    private final Set<Mark> closed = ConcurrentHashMap.newKeySet();
 
     Claims(LedgerCalls ledger, Map<Agent, Result> results) {
         this.ledger = ledger;
@@ -58,6 +66,15 @@ final class Claims {
     /// The id that a bank cancels once it has won. Its tests count only until then, as a close race leaves two marks.
     static UUID victoryOf(Agent agent) {
         return Mark.claiming(agent).id("won");
+    }
+
+    /// The agents whose mark this bank has tried to open. That may stand in the way of every other bank.
+    static CompletableFuture<Set<Agent>> begunAmong(List<Agent> agents, LedgerCalls ledger) {
+        Function<Agent, UUID> opening = agent -> Mark.claiming(agent).id(OPEN);
+        return ledger.usedAmong(agents.stream().map(opening).toList(), LedgerCalls.ANY_HEIGHT)
+                .thenApply(used -> agents.stream()
+                        .filter(agent -> used.contains(opening.apply(agent)))
+                        .collect(toSet()));
     }
 
     CompletableFuture<Void> make(List<Agent> agents) {
@@ -70,9 +87,9 @@ final class Claims {
     }
 
     private CompletableFuture<Void> makeAmong(Roster roster, List<Agent> agents) {
-        return rivalsIn(roster)
-                .thenCompose(rivals ->
-                        test(agents, Tests::first, rivals).thenCompose(left -> test(left, Tests::deciding, rivals)))
+        return rivalsIn(roster, agents)
+                .thenCompose(rivals -> testFirst(agents, rivals, 0)
+                        .thenCompose(left -> test(left, agent -> Tests.deciding(agent, rivals.get(agent)))))
                 .thenCompose(left -> left.isEmpty() ? CompletableFuture.allOf() : finish(roster, left));
     }
 
@@ -88,46 +105,70 @@ final class Claims {
     }
 
     /// A suspension alone will not do: the agents of a bank that fails are the very ones that move.
-    private CompletableFuture<List<Bank>> rivalsIn(Roster roster) {
-        List<UUID> waivers = roster.banks().stream()
+    private CompletableFuture<Map<Agent, List<Bank>>> rivalsIn(Roster roster, List<Agent> agents) {
+        List<Bank> others = roster.banks().stream()
+                .filter(other -> other.index() != ledger.bank())
+                .toList();
+        List<UUID> waivers = others.stream()
                 .filter(Bank::suspended)
-                .map(Claims::waiverOf)
+                .flatMap(other -> agents.stream().map(agent -> waiverOf(other, agent)))
                 .toList();
         return ledger.usedAmong(waivers, LedgerCalls.NEWEST)
-                .thenApply(given -> roster.banks().stream()
-                        .filter(other -> other.index() != ledger.bank() && !given.contains(waiverOf(other)))
-                        .toList());
+                .thenApply(given -> agents.stream()
+                        .distinct()
+                        .collect(toMap(
+                                agent -> agent,
+                                agent -> others.stream()
+                                        .filter(other -> !given.contains(waiverOf(other, agent)))
+                                        .toList())));
     }
 
-    /// The id that a bank cancels to say that another's marks are false.
-    private static UUID waiverOf(Bank other) {
-        return new Mark("false", Agent.withMemberId(other.name())).id("waiver");
+    /// The id that a bank cancels to say that another's marks of one agent are false. Those of others may be true.
+    private static UUID waiverOf(Bank other, Agent agent) {
+        return new Mark("false", agent).id("waiver " + other.name());
     }
 
-    /// A decline is for good, so what was blocked once needs new ids.
-    private CompletableFuture<List<Agent>> test(List<Agent> agents, Function<Agent, Tests> tests, List<Bank> rivals) {
-        return test(agents, tests, rivals, "").thenCompose(passed -> {
-            List<Agent> blocked = agents.stream()
-                    .filter(agent -> results.remove(agent, Result.BLOCKED))
-                    .toList();
-            return test(blocked, tests, rivals, " " + UUID.randomUUID())
-                    .thenApply(more ->
-                            Stream.concat(passed.stream(), more.stream()).toList());
+    private CompletableFuture<List<Agent>> testFirst(
+            List<Agent> agents, Map<Agent, List<Bank>> rivals, int closedBefore) {
+        Mark tester = Mark.tester(closedBefore);
+        return test(agents, agent -> Tests.first(agent, tester, rivals.get(agent)))
+                .thenCompose(passed -> closed.contains(tester)
+                        ? testFirst(takeBlocked(agents), rivals, closedBefore + 1)
+                                .thenApply(more -> both(passed, more))
+                        : CompletableFuture.completedFuture(passed));
+    }
+
+    /// A decline is for good, so what was blocked once needs new ids. They cannot help an account that is closed.
+    private CompletableFuture<List<Agent>> test(List<Agent> agents, Function<Agent, Tests> tests) {
+        return test(agents, tests, "").thenCompose(passed -> {
+            List<Agent> blocked = takeBlocked(agents.stream()
+                    .filter(agent -> !closed.contains(tests.apply(agent).payer))
+                    .toList());
+            return test(blocked, tests, " " + UUID.randomUUID()).thenApply(more -> both(passed, more));
         });
     }
 
-    private CompletableFuture<List<Agent>> test(
-            List<Agent> agents, Function<Agent, Tests> tests, List<Bank> rivals, String salt) {
+    private List<Agent> takeBlocked(List<Agent> agents) {
+        return agents.stream()
+                .filter(agent -> results.remove(agent, Result.BLOCKED))
+                .toList();
+    }
+
+    private static List<Agent> both(List<Agent> some, List<Agent> more) {
+        return Stream.concat(some.stream(), more.stream()).toList();
+    }
+
+    private CompletableFuture<List<Agent>> test(List<Agent> agents, Function<Agent, Tests> tests, String salt) {
         var operations = new ArrayList<Operation>();
         int[] starts = new int[agents.size() + 1];
         for (int i = 0; i < agents.size(); i++) {
-            add(agents.get(i), tests.apply(agents.get(i)), rivals, salt, operations);
+            add(agents.get(i), tests.apply(agents.get(i)), salt, operations);
             starts[i + 1] = operations.size();
         }
         return ledger.certified(operations).thenApply(answers -> {
             var passed = new ArrayList<Agent>();
             for (int i = 0; i < agents.size(); i++) {
-                Result result = judge(agents.get(i), answers.subList(starts[i] + 1, starts[i + 1]), rivals);
+                Result result = judge(agents.get(i), tests.apply(agents.get(i)), answers.subList(starts[i] + 1, starts[i + 1]));
                 if (result == Result.WON) passed.add(agents.get(i));
                 else results.put(agents.get(i), result);
             }
@@ -136,27 +177,29 @@ final class Claims {
     }
 
     /// An opening, and then each mark at each rival.
-    private void add(Agent agent, Tests tests, List<Bank> rivals, String salt, List<Operation> operations) {
+    private void add(Agent agent, Tests tests, String salt, List<Operation> operations) {
         Mark payer = tests.payer;
         AccountId from = payer.accountAt(ledger.bank());
-        operations.add(payer.opening(payer.id("open" + salt), ledger.bank()));
+        operations.add(payer.opening(payer.id(OPEN + salt), ledger.bank()));
         for (Mark mark : tests.marks) {
             long number = mark.accountAt(0).number();
-            for (Bank rival : rivals) {
+            for (Bank rival : tests.rivals) {
                 UUID id = Mark.claiming(agent).id(payer.meaning() + " " + rival.index() + " " + number + salt);
                 operations.add(new Operation.Transfer(id, from, new AccountId(rival.index(), number), Long.MAX_VALUE));
             }
         }
     }
 
-    private static Result judge(Agent agent, List<Answer> tests, List<Bank> rivals) {
-        if (tests.stream().anyMatch(Claims::isAboutThePayer)) return Result.BLOCKED;
-        for (int i = 0; i < tests.size(); i++) {
-            if (tests.get(i).reason().equals("unknown_payee")) continue;
-            if (!tests.get(i).replayed()) logLoss(agent, rivals.get(i % rivals.size()));
-            return Result.LOST;
+    private Result judge(Agent agent, Tests tests, List<Answer> answers) {
+        if (answers.stream().anyMatch(each -> each.reason().equals("payer_closed"))) closed.add(tests.payer);
+        if (answers.stream().anyMatch(Claims::isAboutThePayer)) return Result.BLOCKED;
+        Result result = Result.WON;
+        for (int i = 0; i < answers.size(); i++) {
+            if (answers.get(i).reason().equals("unknown_payee")) continue;
+            if (!answers.get(i).replayed()) logLoss(agent, tests.rivals.get(i % tests.rivals.size()));
+            result = Result.LOST;
         }
-        return Result.WON;
+        return result;
     }
 
     private static void logLoss(Agent agent, Bank rival) {
@@ -164,8 +207,8 @@ final class Claims {
                 Level.WARNING,
                 rival.name() + " has marked the debtor's " + agent
                         + ", so it may have paid that agent's messages. Only if"
-                        + " its marks are false and it is suspended, cancel the id " + waiverOf(rival)
-                        + " to disregard them");
+                        + " that mark is false and the bank is suspended, cancel the id " + waiverOf(rival, agent)
+                        + " to disregard it");
     }
 
     private static boolean isAboutThePayer(Answer test) {

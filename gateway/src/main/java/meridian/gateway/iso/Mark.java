@@ -16,8 +16,10 @@ record Mark(String meaning, Agent agent) {
     /// Far above the numbers that banks count up to.
     private static final long LOWEST_NUMBER = 1L << (AccountId.NUMBER_BITS - 1);
 
-    /// What a bank's first tests of a claim come from. It says nothing.
-    static final Mark TESTER = new Mark("tester", Agent.withBic(""));
+    /// What a bank's first tests of a claim come from. It says nothing, so the next stands in for one that is closed.
+    static Mark tester(int closedBefore) {
+        return new Mark(closedBefore == 0 ? "tester" : "tester" + closedBefore, Agent.withBic(""));
+    }
 
     /// The bank wants to settle this agent's transactions.
     static Mark claiming(Agent agent) {

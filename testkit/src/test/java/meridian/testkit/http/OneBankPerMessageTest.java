@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.testkit.KnownBug;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -211,6 +212,50 @@ class OneBankPerMessageTest {
         assertEquals(List.of("ACSC"), send("B01", message));
     }
 
+    /// The frozen mark stops the claim where a timeout can: after the opening, and before the victory.
+    @Test
+    void aBankFinishesAnInterruptedClaimThoughItsAgentHasMoved() throws Exception {
+        String mark = "B01-151325292875040";
+        UUID id = randomUUID();
+        String message = message(id, member("MARKED"), 16);
+        load("member,MARKED,B01");
+        change("open", mark);
+        change("freeze", mark);
+        assertEquals(List.of("PDNG agent_not_registered"), send("B01", message));
+        change("unfreeze", mark);
+
+        load("member,MARKED,B03");
+        assertEquals(List.of(HELD), send("B03", message));
+        assertEquals(List.of("PDNG debtor_moved"), send("B01", message));
+        post("B01", "/v1/transfers/" + id + "/cancel", "");
+        assertTrue(send("B01", message).getFirst().startsWith("RJCT"));
+        assertEquals(List.of(HELD), send("B03", message));
+        assertEquals("1000.00", balance("B02-16"));
+    }
+
+    @Test
+    void aBankThatClosesTheAccountOfItsTestsGoesOnClaiming() throws Exception {
+        load("member,FIRST,B03\nmember,SECOND,B03\nmember,RIVALS,B01");
+        assertEquals(List.of("ACSC"), send("B03", message(member("FIRST"), 17)));
+        String rivals = message(member("RIVALS"), 17);
+        assertEquals(List.of("ACSC"), send("B01", rivals));
+
+        change("close", "B03-160872319944881");
+        assertEquals(List.of("ACSC"), send("B03", message(member("SECOND"), 17)));
+        load("member,RIVALS,B03");
+        assertEquals(List.of(HELD), send("B03", rivals));
+        assertEquals("1003.00", balance("B02-17"));
+    }
+
+    @Test
+    @KnownBug("held back by its own closed mark")
+    void aBankThatClosesTheMarkOfAnUnfinishedClaimStillPays() throws Exception {
+        load("member,Oak,B01");
+        change("open", "B01-165712533384875");
+        change("close", "B01-165712533384875");
+        assertEquals(List.of("ACSC"), send("B01", message(member("Oak"), 18)), "held back by its own closed mark");
+    }
+
     private static String message(String agent, int payee) {
         return message(randomUUID(), agent, payee);
     }
@@ -232,7 +277,7 @@ class OneBankPerMessageTest {
 
     private static void change(String kind, String account) throws Exception {
         String body = "{\"kind\":\"%s\",\"id\":\"%s\",\"account\":\"%s\"}".formatted(kind, randomUUID(), account);
-        assertEquals("applied", post("B01", "/v1/operations", body).field("status"));
+        assertEquals("applied", post(account.substring(0, 3), "/v1/operations", body).field("status"));
     }
 
     private static List<String> send(String bank, String message) throws Exception {

@@ -26,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 /// Marks that are false, and marks that cannot be made. The numbers are those of `docs/formats/gateway.md`.
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AgentMarksTest {
+    /// The id by which a bank disregards the marks of B04 for the member id 021000021.
+    private static final String WAIVER = "6d61726b-7321-f90f-8311-bff5b0f4d2d5";
+
     private static LiveCluster cluster;
     private static Path dir;
 
@@ -42,6 +45,8 @@ class AgentMarksTest {
 
     @Test
     void aFalseMarkIsPassedByNamingTheBankOrOnceItsBankIsSuspendedAndDisregarded() throws Exception {
+        String paid = payment(member("MOVED"));
+        assertEquals("ACSC", submit("MOVED", "B04", paid));
         cluster.run("account open B04-234450231810466").succeeded();
         String held = payment(member("021000021"));
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
@@ -50,11 +55,12 @@ class AgentMarksTest {
 
         enact("suspend B04");
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
-        cluster.run("cancel B01 6d61726b-7321-f99f-93f7-7fecd7bf70ed").succeeded();
+        cluster.run("cancel B01", WAIVER).succeeded();
         enact("reinstate B04");
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         enact("suspend B04");
         assertEquals("ACSC", submit("021000021", "B01", held));
+        assertEquals("PDNG ask_former_bank", submit("MOVED", "B01", paid), "its true marks still count");
         enact("reinstate B04");
     }
 
@@ -65,10 +71,9 @@ class AgentMarksTest {
         assertEquals("ACSC", submit("MARKED", "B01", payment(member("MARKED"))), "held back by a false mark");
     }
 
-    /// The id is the one by which a bank disregards the marks of B04.
     @Test
     void noPaymentTakesAnIdOfTheRegister() throws Exception {
-        String id = "6d61726b-7321-f99f-93f7-7fecd7bf70ed";
+        String id = WAIVER;
         String message = pacs008("taken", transaction(UUID.fromString(id), "B02-1", "B03-1", "1"));
 
         cluster.run("submit", Files.writeString(dir.resolve("taken.xml"), message))
