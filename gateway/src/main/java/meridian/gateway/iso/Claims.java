@@ -168,7 +168,8 @@ final class Claims {
         return ledger.certified(operations).thenApply(answers -> {
             var passed = new ArrayList<Agent>();
             for (int i = 0; i < agents.size(); i++) {
-                Result result = judge(agents.get(i), tests.apply(agents.get(i)), answers.subList(starts[i] + 1, starts[i + 1]));
+                Result result =
+                        judge(agents.get(i), tests.apply(agents.get(i)), answers.subList(starts[i] + 1, starts[i + 1]));
                 if (result == Result.WON) passed.add(agents.get(i));
                 else results.put(agents.get(i), result);
             }

@@ -277,7 +277,8 @@ class OneBankPerMessageTest {
 
     private static void change(String kind, String account) throws Exception {
         String body = "{\"kind\":\"%s\",\"id\":\"%s\",\"account\":\"%s\"}".formatted(kind, randomUUID(), account);
-        assertEquals("applied", post(account.substring(0, 3), "/v1/operations", body).field("status"));
+        assertEquals(
+                "applied", post(account.substring(0, 3), "/v1/operations", body).field("status"));
     }
 
     private static List<String> send(String bank, String message) throws Exception {

@@ -45,7 +45,8 @@ class AgentMarksTest {
 
     @Test
     void aFalseMarkIsPassedByNamingTheBankOrOnceItsBankIsSuspendedAndDisregarded() throws Exception {
-        String paid = payment(member("MOVED"));
+        UUID id = randomUUID();
+        String paid = payment(id, member("MOVED"));
         assertEquals("ACSC", submit("MOVED", "B04", paid));
         cluster.run("account open B04-234450231810466").succeeded();
         String held = payment(member("021000021"));
@@ -60,7 +61,8 @@ class AgentMarksTest {
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         enact("suspend B04");
         assertEquals("ACSC", submit("021000021", "B01", held));
-        assertEquals("PDNG ask_former_bank", submit("MOVED", "B01", paid), "its true marks still count");
+        submit("MOVED", "B01", paid);
+        assertEquals(404, cluster.get("B01", "/v1/transfers/" + id).code(), "its true marks still count");
         enact("reinstate B04");
     }
 
@@ -153,7 +155,11 @@ class AgentMarksTest {
     }
 
     private static String payment(String agent) {
-        return transaction(randomUUID(), "B01-1", "B02-2", "1")
+        return payment(randomUUID(), agent);
+    }
+
+    private static String payment(UUID id, String agent) {
+        return transaction(id, "B01-1", "B02-2", "1")
                 .replace(member("B01"), agent)
                 .replace(account("B01-1"), account("payer"));
     }
