@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -89,7 +90,8 @@ final class Claims {
     private CompletableFuture<Void> makeAmong(Roster roster, List<Agent> agents) {
         return rivalsIn(roster, agents)
                 .thenCompose(rivals -> testFirst(agents, rivals, 0)
-                        .thenCompose(left -> test(left, agent -> Tests.deciding(agent, rivals.get(agent)))))
+                        .thenCompose(left ->
+                                test(left, agent -> Tests.deciding(agent, requireNonNull(rivals.get(agent))))))
                 .thenCompose(left -> left.isEmpty() ? CompletableFuture.allOf() : finish(roster, left));
     }
 
@@ -131,7 +133,7 @@ final class Claims {
     private CompletableFuture<List<Agent>> testFirst(
             List<Agent> agents, Map<Agent, List<Bank>> rivals, int closedBefore) {
         Mark tester = Mark.tester(closedBefore);
-        return test(agents, agent -> Tests.first(agent, tester, rivals.get(agent)))
+        return test(agents, agent -> Tests.first(agent, tester, requireNonNull(rivals.get(agent))))
                 .thenCompose(passed -> closed.contains(tester)
                         ? testFirst(takeBlocked(agents), rivals, closedBefore + 1)
                                 .thenApply(more -> both(passed, more))
