@@ -181,6 +181,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [liars-and-seats](bug-liars-and-seats.md): Liars can evict a member with bad links, and a lying standby can win a seat.
 - [linked-id](bug-linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
 - [listing-cut-short](bug-listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
+- [long-block-puts-off-transfer](bug-long-block-puts-off-transfer.md): One long block put off a starved member's next state transfer.
 - [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
 - [loser-blocks-the-rightful-bank](bug-loser-blocks-the-rightful-bank.md): A lost claim stopped an agent at its own bank.
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
@@ -294,4 +295,5 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [wiped-gateway-counts-as-heard](bug-wiped-gateway-counts-as-heard.md): A wiped gateway that was started again counts as heard, and a certificate is voided unasked.
 - [wiped-gateway-waits](bug-wiped-gateway-waits.md): A wiped gateway with no backup and no twin cannot pay until it has rebuilt.
 - [wiped-signer-takes-a-seat](bug-wiped-signer-takes-a-seat.md): A signer's node that loses its disk follows the old committee and takes a seat in it.
+- [woken-writer-calls-it-new](bug-woken-writer-calls-it-new.md): A writer that woke up deposed called an outcome new that a lookup had given.
 - [zero-wait](bug-zero-wait.md): A liar's wait of 0 ms cancelled every refill while ledger time stood still.
