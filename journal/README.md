@@ -128,6 +128,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [client-sticks-to-a-401](bug-client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
 - [clients-and-two-gateways](bug-clients-and-two-gateways.md): Clients stayed with a gateway that could not serve them.
 - [clients-loose-ends](bug-clients-loose-ends.md): Four smaller faults of the clients.
+- [closed-tester](bug-closed-tester.md): Closing one empty account stopped every new agent of a bank.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
 - [commands-outlast-timeout](bug-commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
@@ -174,6 +175,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [inherited-padding](bug-inherited-padding.md): Padding that became final in the next view cost its proposer nothing.
 - [inherited-time](bug-inherited-time.md): Clocks decided whether a view could keep its base.
 - [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
+- [interrupted-claim](bug-interrupted-claim.md): A claim that timed out half way left a moved agent with no bank.
+- [joined-banks-name-not-marked](bug-joined-banks-name-not-marked.md): What a bank that joined had paid under 2.0.0 was paid again.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
 - [late-first-answer](bug-late-first-answer.md): `replayed: false` came after the other gateway had given the outcome.
 - [late-restart-signature](bug-late-restart-signature.md): A late signature on a restart forked a ledger that had gone on.
@@ -265,6 +268,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [starved-watchers-redial](bug-starved-watchers-redial.md): Starved watchers lost their links again and again.
 - [steep-overload](bug-steep-overload.md): A steep overload outlasts its cause.
 - [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
+- [suspended-bank-has-no-word](bug-suspended-bank-has-no-word.md): After the upgrade a suspended bank did not answer for a pacs.008 that it paid.
 - [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
 - [tax-year-rejected-in-another-version](bug-tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
 - [three-keys-create-money](bug-three-keys-create-money.md): Payment keys could create money on a ledger of release 1.0.0.
@@ -290,6 +294,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [upgraded-former-bank-has-no-word](bug-upgraded-former-bank-has-no-word.md): No bank answered for an agent that moved before its first payment since the upgrade.
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
+- [waiver-drops-true-marks](bug-waiver-drops-true-marks.md): Disregarding one false mark had another agent's pacs.008 paid twice.
 - [watcher-keeps-sealed-history](bug-watcher-keeps-sealed-history.md): A watcher that was restored from an archive's backup kept all its sealed blocks.
 - [weightless-opening](bug-weightless-opening.md): An unchecked opening weighed nothing.
 - [wiped-gateway-counts-as-heard](bug-wiped-gateway-counts-as-heard.md): A wiped gateway that was started again counts as heard, and a certificate is voided unasked.

@@ -63,8 +63,10 @@ final class AgentRegister {
     /// A bank that had an agent before the upgrade claims it for a mere question too, since it answers for what it
     /// settled then. So does one whose claim was cut short, since its mark leaves the agent to no other.
     private CompletableFuture<Void> claim(List<Agent> agents, Predicate<Agent> isWanted) {
-        return inheritance.recorded(ledger).thenCompose(isRecorded -> {
-            if (!isRecorded) {
+        CompletableFuture<Boolean> isReady =
+                ledger.isSuspended() ? CompletableFuture.completedFuture(false) : inheritance.recorded(ledger);
+        return isReady.thenCompose(canClaim -> {
+            if (!canClaim) {
                 agents.forEach(agent -> results.put(agent, Claims.Result.BLOCKED));
                 return CompletableFuture.allOf();
             }

@@ -66,7 +66,17 @@ public final class Inheritance {
         return ledger.knownAmong(List.of(RECORDED))
                 .thenCompose(used -> used.contains(RECORDED)
                         ? completedFuture(true)
-                        : ledger.confirmedRoster().thenCompose(roster -> record(source.apply(roster), roster, ledger)));
+                        : ledger.confirmedRoster()
+                                .thenCompose(roster ->
+                                        record(withJoined(source.apply(roster), roster, ledger), roster, ledger)));
+    }
+
+    /// A bank's name is its member id with no row. Only a founder's needs no mark, since the genesis fixes it.
+    private static List<Listing> withJoined(List<Listing> listings, Roster roster, LedgerCalls ledger) {
+        Stream<Listing> names = roster.banks().stream()
+                .filter(bank -> !ledger.founders().hasBank(bank.index()))
+                .map(bank -> new Listing(Agent.withMemberId(bank.name()), bank.name()));
+        return Stream.concat(listings.stream(), names).toList();
     }
 
     private static CompletableFuture<Boolean> record(List<Listing> listings, Roster roster, LedgerCalls ledger) {

@@ -63,6 +63,12 @@ final class LedgerCalls {
         return named != null && named.index() == bank();
     }
 
+    /// As far as this gateway knows. Such a bank can still read.
+    boolean isSuspended() {
+        Roster known = gateway.roster();
+        return known.hasBank(bank()) && known.bank(bank()).suspended();
+    }
+
     /// It is no older than this call.
     CompletableFuture<Roster> confirmedRoster() {
         return gateway.confirmRoster(timeLeft()).thenApplyAsync(roster -> roster, executor);
