@@ -26,5 +26,7 @@ This was first called incurable. An independent check pointed out that a replay 
 did, and if the certified state root is another, as 2.0.0 did. Any third result is still wrong, and a block that is not yet certified keeps the rule of 1.0.0.
 `TwoReleasesTest` failed without that. It takes the state that 2.0.0 leaves from this build, under a header that admits the act.
 
-**What is left.** If that act admitted a bank with a treasury key, the block's results name other banks too, and the replay still differs. It takes over two thirds of the
-banks to sign a proposal that their running release cannot read, and a liar to order it in the last block before the stop. Sealing the results twice would cure it, and was not built.
+**Such a block that admits a bank.** Its results name other banks too, and a bank cannot be taken out of the state again, so the state root came too late to tell.
+Where the two releases leave different banks, the replay now computes the root of the results for those of 2.0.0, without changing anything, and takes them if the certified
+COMMIT has that root. The results hash the banks' names, so at most one release fits. `TwoReleasesTest.soDoesOneThatAdmitsABankWithATreasuryKey` failed without that. Its block also closes
+the day, which is the only entry that a bank's feed can get in the block that admits it. It costs no other block anything.

@@ -14,6 +14,10 @@ batch or a tenth of its queue: 10,000 operations by default. The rest waits unsi
 **Test.** `GatewayBacklogTest.aBurstIsSignedOnlyAsFastAsCertificatesComeBack` and `aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes`, which both failed before. With full windows,
 seeds 37 and 77 failed before and 117 passed. Now those pass, and 157 and 197. So did 80 fresh overloads, 20 of them with thirty banks, and 100 fresh seeds of `faults`.
 
+**Seed 920007** of `faults`, with eight banks, failed in the same way on 48286a74, and was traced there. The gateways signed 184 batches in the first half second. One block took 112 of them, and
+the members, two of them starved, needed over 3 s and four views to certify it. The queues then refilled the windows, and the last of that backlog left 5.5 s after the overload. With the fix
+16 batches are in flight at that moment and never over 50, and the backlog is gone after 1.3 s. The first test above fails for that cause on any seed.
+
 **Cost.** A burst of over 10,000 operations after a silence takes more round trips, since the window doubles with each. Until it has opened, a gateway takes about 110,000
 operations before it refuses, where it took about twice that. In a stall, a bank with that much in flight is told `overloaded` sooner. It was not timed against the old window.
 On real processes, with four members and four banks on eight cores, `bench --schedule 0x4,200000x1 --seconds 15` had nothing refused or wrong, and a p99 of 222 ms, in one run.

@@ -24,6 +24,7 @@ public final class ApproveCommand implements Subcommand {
     public Integer call() throws IOException {
         OwnBank own = bank.open();
         ProposalFile proposed = ProposalFile.read(file, own.domain());
+        Review.requirePresentForm(proposed.proposal());
         Review.check(proposed.proposal().change(), own.cluster());
         Terminal.note(own.name() + " approves, until "
                 + Instant.ofEpochMilli(proposed.proposal().expiresMillis()) + ": "

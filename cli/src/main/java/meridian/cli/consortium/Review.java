@@ -5,6 +5,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Roster;
@@ -22,6 +23,12 @@ final class Review {
             Terminal.note("This build does not know version " + version + " of the rules. Its nodes stop at height "
                     + height + ", and no restart ceremony can pass that");
         }
+    }
+
+    /// A lying leader could enact an admission in the form of an earlier release without the check of its names.
+    static void requirePresentForm(Proposal proposal) {
+        if (proposal.change() instanceof Change.OfDescription && !proposal.needsOwnNames())
+            throw new CommandFailure("an earlier release made this proposal, so propose it again with this one");
     }
 
     /// The ledger would refuse it too, but only after the banks have approved it.

@@ -85,6 +85,13 @@ class ProposalFileTest {
     }
 
     @Test
+    void noBankApprovesAnAdmissionInTheFormOfAnEarlierRelease() {
+        var change = new Change.AdmitBank(fir.bank());
+        Review.requirePresentForm(ProposalFile.propose(change, 1));
+        assertRefused("propose it again", () -> Review.requirePresentForm(new Proposal(1, 1, change, false)));
+    }
+
+    @Test
     void anotherBanksBicIsRefusedInEitherSpelling() {
         SignedDescription elm = described("Elm", "FIRBDEFFXXX");
         SignedDescription founder = described("Fir", "FIRBDEFF", Role.CORE);

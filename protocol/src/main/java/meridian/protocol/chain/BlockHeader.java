@@ -126,6 +126,12 @@ public final class BlockHeader implements Writable {
         return version;
     }
 
+    /// Whether this release would give the block another version. Such a block gets no NOTARIZE, though a view may
+    /// inherit it.
+    public boolean isOfEarlierRelease() {
+        return version == 1 || version < versionFor(acts, descent);
+    }
+
     /// Not in version 1.
     public Descent descent() {
         return Objects.requireNonNull(descent, "a header of version 1 has no descent");

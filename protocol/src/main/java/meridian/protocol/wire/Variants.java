@@ -28,7 +28,11 @@ public final class Variants<T extends Writable> {
     }
 
     public T read(Reader in) {
-        int tag = in.u8();
+        return read(in.u8(), in);
+    }
+
+    /// For a caller that has read the tag.
+    public T read(int tag, Reader in) {
         var read = readers.get(tag);
         if (read == null) throw new MalformedException("unknown kind of " + name + ": " + tag);
         return read.apply(in);

@@ -2,6 +2,7 @@ package meridian.replica.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainHead;
@@ -25,6 +26,7 @@ import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.rules.Banks;
 import meridian.replica.ledger.rules.Law;
 import meridian.replica.membership.MembershipState;
+import org.jspecify.annotations.Nullable;
 
 /// One block's passage through the state, in three steps: [#apply], [#seal] and [#prove].
 final class BlockExecution {
@@ -53,6 +55,8 @@ final class BlockExecution {
     private final byte[] leaves;
     private Effects effects = Effects.NONE;
     private int nextIndex;
+    /// The digest of each bank's feed entries, or null where it has none. Empty until all entries are in.
+    private final List<@Nullable Hash> entriesByBank = new ArrayList<>();
 
     BlockExecution(State state, Block block, Parallel parallel, FeedDigests digests) {
         this.state = state;
@@ -100,25 +104,45 @@ final class BlockExecution {
 
     /// Extends the banks' feeds and hashes the results.
     Sealed seal() {
+        endFeeds(banks.size());
+        return resultsWith(
+                state.bankNames(),
+                (bank, head) -> banks.set(bank, banks.get(bank).withFeed(head)));
+    }
+
+    /// The root that [#seal] would give if the block's acts left these banks. It changes nothing.
+    ///
+    /// @param mostBanks that the block can leave in any case
+    Hash resultsRootWith(TreeRoot bankNames, int mostBanks) {
+        endFeeds(mostBanks);
+        return resultsWith(bankNames, (_, _) -> {}).summary().root();
+    }
+
+    private void endFeeds(int bankCount) {
+        if (!entriesByBank.isEmpty()) return;
         feeds.finish();
-        digests.cover(banks.size());
-        entries.addEndOfBlock(effects, banks.size());
+        digests.cover(bankCount);
+        entries.addEndOfBlock(effects, bankCount);
+        for (int bank = 0; bank < bankCount; bank++) entriesByBank.add(digests.take(bank));
+    }
+
+    private Sealed resultsWith(TreeRoot bankNames, BiConsumer<Integer, FeedHead> extend) {
         var extended = new ArrayList<FeedResults.Extended>();
         var heads = new ArrayList<Hash>();
-        for (int bank = 0; bank < banks.size(); bank++) {
-            Hash entries = digests.take(bank);
+        for (int bank = 0; bank < bankNames.leaves(); bank++) {
+            Hash entries = entriesByBank.get(bank);
             if (entries == null) continue;
-            BankState before = banks.get(bank);
-            FeedHead head = before.feed().after(bank, block.height(), entries);
-            banks.set(bank, before.withFeed(head));
-            extended.add(new FeedResults.Extended(bank, before.feed()));
+            FeedHead before = (bank < banks.size() ? banks.get(bank) : BankState.NEW).feed();
+            FeedHead head = before.after(bank, block.height(), entries);
+            extend.accept(bank, head);
+            extended.add(new FeedResults.Extended(bank, before));
             heads.add(head.hash());
         }
         var batchTree = new Merkle(leaves);
         var summary = new ResultsSummary(
                 new TreeRoot(results.size(), batchTree.root()),
                 new TreeRoot(heads.size(), Merkle.of(heads).root()),
-                state.bankNames());
+                bankNames);
         return new Sealed(summary, batchTree, new FeedResults(effects, List.copyOf(extended)));
     }
 

@@ -18,6 +18,7 @@ import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.History;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.proof.TreePath;
+import meridian.protocol.proof.TreeRoot;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
@@ -320,6 +321,16 @@ public final class Ledger {
         boolean isInDoubt = other != null && !other.hash().equals(next.hash());
         var execution = new BlockExecution(state, block, parallel, feedDigests);
         execution.apply();
+        if (isInDoubt) {
+            // A bank cannot be taken out of the state again, so the results tell first whether one has joined.
+            TreeRoot names = State.namesOf(next.roster());
+            TreeRoot otherNames = State.namesOf(Objects.requireNonNull(other).roster());
+            if (!names.equals(otherNames)) {
+                Hash otherRoot = execution.resultsRootWith(otherNames, Math.max(names.leaves(), otherNames.leaves()));
+                if (otherRoot.equals(Objects.requireNonNull(known).resultsRoot())) next = other;
+                isInDoubt = false;
+            }
+        }
         state.adopt(next);
 
         boolean isRooted = RootSchedule.isRooted(block, before.commit().timeMillis());

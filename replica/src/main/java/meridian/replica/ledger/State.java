@@ -112,7 +112,7 @@ final class State {
                 batchCount);
     }
 
-    private static TreeRoot namesOf(Roster roster) {
+    static TreeRoot namesOf(Roster roster) {
         return ResultsSummary.namesOf(roster.banks().stream().map(Bank::name).toList());
     }
 }

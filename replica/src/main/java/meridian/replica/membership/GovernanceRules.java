@@ -30,6 +30,8 @@ final class GovernanceRules {
     private static final int FEWEST_OWN_ACTS_A_DAY = OWN_ACTS_A_DAY / Roster.MAX_BANKS;
     private static final int MOST_OWN_ACTS_A_DAY = 64;
 
+    private static final String OWN_NAMES_MARK = "own names";
+
     private GovernanceRules() {}
 
     static Enactment.Deed govern(Draft draft, Act.Governance act, int headerVersion) {
@@ -47,11 +49,17 @@ final class GovernanceRules {
             int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : MembershipRecords.MAX_EXECUTED;
             require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
         }
-        // Earlier releases took such a bank, and their blocks must replay as they ran.
-        if (headerVersion >= 3 && proposal.change() instanceof Change.OfDescription described)
-            described.bank().requireOwnNames(draft.roster);
+        if (proposal.change() instanceof Change.OfDescription described) checkNames(draft, described, headerVersion);
         draft.roster = changed(draft, proposal.change());
         return new Enactment.Governed(proposal, act.approvals().size());
+    }
+
+    /// Earlier releases made no such check, and their blocks must replay as they ran. But none of those comes after a
+    /// block that has made it, so from then on an old header is no way round it.
+    private static void checkNames(Draft draft, Change.OfDescription described, int headerVersion) {
+        if (headerVersion < 3 && !draft.allowances.has(OWN_NAMES_MARK)) return;
+        described.bank().requireOwnNames(draft.roster);
+        draft.allowances = draft.allowances.with(OWN_NAMES_MARK, Long.MAX_VALUE, draft.now.ticks());
     }
 
     private static boolean isOwn(Act.Governance act) {

@@ -32,6 +32,7 @@ final class KnownActs {
         return switch (act) {
             case Act.Swap _, Act.NewVotingKey _, Act.Restart _ -> 1;
             case Act.Conviction conviction -> conviction.proof().version();
+            case Act.Governance governance when governance.proposal().needsOwnNames() -> 3;
             case Act.Governance governance ->
                 isOfFirstRelease(governance.proposal().change()) ? 1 : 2;
             case Act.DatedVotingKey _, Act.Standstill _, Act.Reprieve _, Act.Safeguard _ -> 3;

@@ -183,7 +183,7 @@ public final class SigningGuard {
     /// @param clocks allow the block, if this member has such. The caller has checked them
     public boolean notarize(Block block, Signature propose, @Nullable Clocks clocks, Consumer<Signed<Vote>> send) {
         BlockHeader header = block.header();
-        if (header.version() == 1) return false;
+        if (header.isOfEarlierRelease()) return false;
         Vote vote = header.vote(Vote.Kind.NOTARIZE);
         ChainEnd end = chain() != null ? chain() : startOfView(header.descent().opening());
         if (!isCurrent(vote) || end == null || !end.isContinuedBy(header)) return false;

@@ -18,7 +18,8 @@ class BanksOwnNamesTest {
     @BeforeEach
     void admitFir() {
         ledger.execute(1);
-        ledger.enact(ledger.approved(new Change.AdmitBank(described("Fir", "FIRBDEFF")), 10));
+        Act fir = ledger.unmarked(ledger.approved(new Change.AdmitBank(described("Fir", "FIRBDEFF")), 10));
+        ledger.state = ledger.state.apply(ledger.header(2, 1, fir));
     }
 
     @ParameterizedTest
@@ -29,8 +30,10 @@ class BanksOwnNamesTest {
         "FIR, ELMBDEFF, only in case"
     })
     void anotherBanksSpellingIsRefusedButInBlocksOfEarlierReleases(String name, String bic, String reason) {
-        Act act = ledger.approved(new Change.AdmitBank(described(name, bic)), 11);
+        Act.Governance marked = ledger.approved(new Change.AdmitBank(described(name, bic)), 11);
+        Act act = ledger.unmarked(marked);
 
+        ledger.assertRefused(reason, marked);
         ledger.assertRefused(reason, act);
         assertNotEquals(
                 ledger.roster(), ledger.state.apply(ledger.header(2, 1, act)).roster());

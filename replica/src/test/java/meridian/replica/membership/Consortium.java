@@ -203,7 +203,18 @@ public final class Consortium {
     }
 
     Act.Governance approvedBy(Change change, List<String> approvers) {
-        var proposal = new Proposal(random.nextLong(), now.timeMillis() + 60_000, change);
+        return approvedBy(new Proposal(random.nextLong(), now.timeMillis() + 60_000, change), approvers);
+    }
+
+    /// The same act as an earlier release would have made it.
+    Act.Governance unmarked(Act.Governance act) {
+        Proposal marked = act.proposal();
+        return approvedBy(
+                new Proposal(marked.nonce(), marked.expiresMillis(), marked.change(), false),
+                act.approvals().stream().map(Approval::bank).toList());
+    }
+
+    private Act.Governance approvedBy(Proposal proposal, List<String> approvers) {
         return new Act.Governance(
                 proposal,
                 approvers.stream()

@@ -66,7 +66,8 @@ class ReleasedBlocksTest {
                 ledger.newBank("B15", Role.WATCHER, "node-15").description().bank();
 
         assertCountsFrom(2, ledger.alone("B01", new Change.AddKey("B01", Change.KeyKind.TREASURY, key)));
-        assertCountsFrom(2, ledger.approved(new Change.AdmitBank(joining), 10));
+        assertCountsFrom(2, ledger.unmarked(ledger.approved(new Change.AdmitBank(joining), 10)));
+        assertCountsFrom(3, ledger.approved(new Change.AdmitBank(joining), 10));
     }
 
     @Test

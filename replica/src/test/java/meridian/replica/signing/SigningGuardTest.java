@@ -26,6 +26,8 @@ import meridian.protocol.vote.Rank;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Tip;
 import meridian.protocol.vote.Vote;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.Reader;
 import org.junit.jupiter.api.Test;
 
 /// The voting rules, as `docs/protocol.md` numbers them.
@@ -65,6 +67,18 @@ class SigningGuardTest extends GuardRig {
         guard.propose(handing(start, 2).header());
         assertTrue(lock(rival));
         assertNull(guard.proposalBase(null));
+    }
+
+    @Test
+    void rule2ItNotarizesActsOnlyInAHeaderOfThisRelease() {
+        Block present = start.childBlock(1, List.of(), List.of(new Bytes(new byte[1])), 0, null);
+        byte[] encoded = present.encoded();
+        encoded[0]--;
+        Block old = Reader.decode(encoded, Block::read);
+
+        assertEquals(2, old.header().version());
+        assertFalse(notarize(old));
+        assertTrue(notarize(present));
     }
 
     @Test

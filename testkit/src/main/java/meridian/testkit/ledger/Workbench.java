@@ -189,7 +189,10 @@ public final class Workbench {
 
     /// The act with which all the banks make this change.
     public Bytes approved(Change change) {
-        var proposal = new Proposal(random.nextLong(), timeMs + 60_000, change);
+        return approved(new Proposal(random.nextLong(), timeMs + 60_000, change));
+    }
+
+    public Bytes approved(Proposal proposal) {
         return new Act.Governance(proposal, approvalsOf(proposal)).toBytes();
     }
 
