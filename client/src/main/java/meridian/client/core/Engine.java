@@ -314,17 +314,12 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     private CompletableFuture<IntPredicate> toldElsewhere(List<Untold.Place> places, long deadlineNanos) {
-        return isStillWriter(deadlineNanos)
+        return tenure.writes()
+                .refusals()
+                .isStillWriter(deadlineNanos)
                 .thenCombine(
                         guests.shownAmong(places, deadlineNanos),
                         (isWriter, shown) -> at -> !isWriter || shown.get(at));
-    }
-
-    private CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {
-        if (!fitness.hasQuorum()) return CompletableFuture.completedFuture(false);
-        return floor.confirm(deadlineNanos)
-                .thenCompose(height -> reads.head(height, deadlineNanos))
-                .thenApply(head -> head.proof().state().head().opening().equals(tenure.opening()));
     }
 
     private void readHead() {

@@ -9,8 +9,9 @@ import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 
 /// Tells a resend the outcome that this gateway has neither told nor [Shown] to anybody. The bank's other gateway may
-/// have shown it, or taken over and told it a moment ago, and no timer can rule that out. So where there is one, it is
-/// called new only after that gateway and the members have been asked, since the resend.
+/// have shown it, or taken over and told it a moment ago, and no timer can rule that out. One that this gateway
+/// has never heard from may have taken over too. So it is called new only after the spares and the members have been
+/// asked, since the resend.
 final class FirstAnswers {
     /// Less than [Submission#prolong] adds to a call, with the tick that ends a look.
     private static final long SHORTEST_LOOK_NANOS = 150_000_000;
@@ -44,9 +45,8 @@ final class FirstAnswers {
     }
 
     void tell(Due due) {
-        boolean wasShown = callers.shown().has(due.height, due.index);
-        if (wasShown || !callers.untold().hasTwin()) {
-            due.tell(wasShown);
+        if (callers.shown().has(due.height, due.index)) {
+            due.tell(true);
             return;
         }
         due.submission.prolong();

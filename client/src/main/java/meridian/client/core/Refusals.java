@@ -5,6 +5,8 @@ import static java.util.Comparator.reverseOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -25,8 +27,8 @@ final class Refusals {
 
     private static final long POLL_GAP_NANOS = 5_000_000;
 
-    /// @param poll the first that is sent after the call was turned away
-    private record Unproven(Submission submission, long poll, long untilNanos) {}
+    /// @param poll the first that is sent after the question
+    private record Unproven(Consumer<Boolean> verdict, long poll, long untilNanos) {}
 
     private final Environment environment;
     private final Loop loop;
@@ -69,7 +71,24 @@ final class Refusals {
 
     /// Takes a call that [awaits a proof][Submission#awaitsProof].
     void prove(Submission submission) {
-        unproven.add(new Unproven(submission, floor.lastPoll() + 1, loop.nanoTime() + PATIENCE_NANOS));
+        ask(isProven -> {
+            if (!submission.awaitsProof()) return;
+            submission.proofEnded(isProven);
+            callers.update(submission);
+        });
+    }
+
+    /// The same proof, for [FirstAnswers]: whether nobody had taken over when this was called.
+    CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {
+        if (!canBeProven()) return CompletableFuture.completedFuture(false);
+        var verdict = new CompletableFuture<Boolean>();
+        ask(verdict::complete);
+        loop.after(deadlineNanos - loop.nanoTime(), () -> verdict.complete(false));
+        return verdict;
+    }
+
+    private void ask(Consumer<Boolean> verdict) {
+        unproven.add(new Unproven(verdict, floor.lastPoll() + 1, loop.nanoTime() + PATIENCE_NANOS));
         planPoll();
     }
 
@@ -125,10 +144,7 @@ final class Refusals {
 
     /// In order, so that a spare hears of an earlier copy before a later one is refused.
     private void end(boolean isProven) {
-        Submission submission = unproven.remove().submission;
-        if (!submission.awaitsProof()) return;
-        submission.proofEnded(isProven);
-        callers.update(submission);
+        unproven.remove().verdict.accept(isProven);
     }
 
     private void planPoll() {

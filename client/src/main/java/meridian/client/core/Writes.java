@@ -80,9 +80,9 @@ final class Writes {
     void lifeEnded() {
         turns = new Turns();
         held.clear();
-        refusals.lifeEnded();
         callers.untold().forget();
         callers.firstAnswers().lifeEnded();
+        refusals.lifeEnded();
     }
 
     void tick() {

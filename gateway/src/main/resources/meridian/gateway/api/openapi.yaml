@@ -664,7 +664,7 @@ components:
         reason: { type: [string, "null"], examples: [insufficient_funds] }
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }
-        replayed: { type: boolean, description: This is the outcome of an earlier attempt with the same id. }
+        replayed: { type: boolean, description: "False on at most one certified answer for an id: the first to a write, unless a read has shown the outcome. It may never be false, so book on the first outcome." }
         certificate:
           type: [string, "null"]
           description: What a certified outcome rests on. `voted` and `locked` are early certificates, and as final as `commit`.

@@ -82,6 +82,23 @@ class FirstAnswersTest {
         requireReplayAfterALookupAt(silent);
     }
 
+    @Test
+    void nothingIsNewAtAWriterThatWakesUpDeposedByAGatewayThatItNeverHeardFrom() {
+        Operation late = paidAfterItsTimeout();
+        writer.pause();
+        consortium.network().drop(sent -> sent.isTo(writer) && !sent.carries(ClientMessage.Polled.class));
+        assertTrue(resend(takeOverAsANewcomer(), late).replayed());
+        writer.resume();
+
+        assertTrue(resend(writer, late).replayed(), "new after the other gateway had told it");
+    }
+
+    private SimGateway takeOverAsANewcomer() {
+        SimGateway newcomer = bank.addSpare();
+        resend(newcomer, transfer());
+        return newcomer;
+    }
+
     private SimGateway cutOffFromTheWriter() {
         SimGateway spare = bank.addSpare();
         consortium.runFor(ofSeconds(2));
