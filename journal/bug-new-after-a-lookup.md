@@ -19,7 +19,7 @@ an earlier one a replay; it is now asked about each outcome. And a writer with t
 
 The count is kept on disk, since the same test showed that a writer which restarted while its spare was cut off forgot it.
 
-**Left.** A writer that is new or wiped, and has not heard from a spare since, calls new what that spare has shown. `FirstAnswersTest` has the known failure.
+A new or wiped writer had no count, and called new what a spare that it had not heard from had shown. It now starts from [the number in its settings](bug-refused-beside-an-unheard-twin.md).
 
-**What a gateway cannot know.** A caller may learn an outcome from the payee, from a node, or from a gateway that has never reached the writer. The writer sees the same as for a caller who has learnt nothing, to whom 2.0.0 promises
+**What a gateway cannot know.** A caller may learn an outcome from the payee, from a node, or from a gateway that no settings count and that has never reached the writer. The writer sees the same as for a caller who has learnt nothing, to whom 2.0.0 promises
 `replayed: false`. No design serves both.

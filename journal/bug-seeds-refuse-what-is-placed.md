@@ -30,7 +30,4 @@ Then there is no proof. Take a writer that hears f+1 members of 3f+1, all naming
 and a second gateway pays through the liars and the other 2f. The writer gets the same messages in both. Nor can it know that it is alone: a new gateway must be able to open when the old one is gone for good,
 and cannot tell that from a cut.
 
-So unless operators declare that their bank has one gateway, a design either says `unknown` to every bank in every such outage, or can be wrong in the second world. Beside a twin that it has heard from, or if it is set up as a spare, a gateway says `unknown`.
-Otherwise it says `refused` if f+1 members name its opening after the call and none has named another, since a bank with one gateway is promised that word in an outage, and there it is always true.
-It is false only with a lying member, a partition and a second gateway that the writer has never heard from, all at once. It keeps that on disk, so only a wipe makes it forget. `ProvenRefusalsTest.aWriterThatIsCutOffWithALiarKnowsNoFate` shows that, marked `@KnownBug`.
-A caller who follows the manual loses nothing by it, since the attempt that paid was not refused. Making `Refusals.isWordEnough` false gives the other design.
+So unless operators state that their bank has one gateway, it [says `unknown`](bug-refused-beside-an-unheard-twin.md).

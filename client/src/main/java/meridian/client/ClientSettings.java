@@ -3,9 +3,11 @@ package meridian.client;
 import java.time.Duration;
 import meridian.protocol.chain.Limits;
 
-/// A gateway's sizes and periods. They affect speed, never an answer's truth.
+/// A gateway's sizes and periods. They affect speed, never an answer's truth. Only `gateways` states a fact.
 ///
 /// @param spare do not open at the start, but only once a caller waits and no other gateway writes
+/// @param gateways how many the bank runs, programs that use the SDK included, or 0 if that is not stated. Nothing
+///     else can show that there is no other: see journal/bug-refused-beside-an-unheard-twin.md
 /// @param maxBatchOperations only a linked group makes a batch longer
 /// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once.
 ///     It stretches up to threefold while the ledger is slow
@@ -19,6 +21,7 @@ import meridian.protocol.chain.Limits;
 /// @param hedgeAfter a question that one node has not answered in this time also goes to another
 public record ClientSettings(
         boolean spare,
+        int gateways,
         int maxBatchOperations,
         Duration batchInterval,
         Duration batchTick,
@@ -31,8 +34,12 @@ public record ClientSettings(
     /// Every node checks one signature a batch, and a transfer waits half of this on average.
     public static final Duration BATCH_INTERVAL = Duration.ofMillis(6);
 
+    /// As many as the nodes admit of one bank.
+    public static final int MAX_GATEWAYS = 8;
+
     public static final ClientSettings DEFAULT = new ClientSettings(
             false,
+            0,
             Limits.BATCH_OPERATIONS,
             BATCH_INTERVAL,
             Duration.ZERO,
@@ -43,6 +50,7 @@ public record ClientSettings(
             Duration.ofMillis(100));
 
     public ClientSettings {
+        if (gateways != 0) requireWithin("gateways", gateways, MAX_GATEWAYS);
         requireWithin("maxBatchOperations", maxBatchOperations, Limits.BATCH_OPERATIONS);
         requireWithin("windowBatches", windowBatches, Limits.WINDOW_BATCHES);
         requireWithin("maxQueuedOperations", maxQueuedOperations, 10_000_000);
@@ -55,29 +63,57 @@ public record ClientSettings(
         }
     }
 
+    /// With the number of gateways not stated.
+    public ClientSettings(
+            boolean spare,
+            int maxBatchOperations,
+            Duration batchInterval,
+            Duration batchTick,
+            int windowBatches,
+            int maxQueuedOperations,
+            Duration resendAfter,
+            Duration quorumTimeout,
+            Duration hedgeAfter) {
+        this(
+                spare,
+                0,
+                maxBatchOperations,
+                batchInterval,
+                batchTick,
+                windowBatches,
+                maxQueuedOperations,
+                resendAfter,
+                quorumTimeout,
+                hedgeAfter);
+    }
+
+    public ClientSettings withGateways(int value) {
+        return with(spare, value, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
+    }
+
     public ClientSettings withSpare(boolean value) {
-        return with(value, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
+        return with(value, gateways, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withMaxBatchOperations(int value) {
-        return with(spare, value, batchTick, windowBatches, maxQueuedOperations);
+        return with(spare, gateways, value, batchTick, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withBatchTick(Duration value) {
-        return with(spare, maxBatchOperations, value, windowBatches, maxQueuedOperations);
+        return with(spare, gateways, maxBatchOperations, value, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withWindowBatches(int value) {
-        return with(spare, maxBatchOperations, batchTick, value, maxQueuedOperations);
+        return with(spare, gateways, maxBatchOperations, batchTick, value, maxQueuedOperations);
     }
 
     public ClientSettings withMaxQueuedOperations(int value) {
-        return with(spare, maxBatchOperations, batchTick, windowBatches, value);
+        return with(spare, gateways, maxBatchOperations, batchTick, windowBatches, value);
     }
 
-    private ClientSettings with(boolean isSpare, int batch, Duration tick, int window, int queued) {
+    private ClientSettings with(boolean isSpare, int count, int batch, Duration tick, int window, int queued) {
         return new ClientSettings(
-                isSpare, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter);
+                isSpare, count, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter);
     }
 
     private static void requireWithin(String name, int value, int max) {

@@ -204,7 +204,7 @@ public final class GatewayProcess implements AutoCloseable {
                 KeyFile.read(bank.paymentKey()),
                 KeyFile.read(bank.gatewayKey()),
                 data.resolve(bank.bank()),
-                tuning.withSpare(bank.spare()),
+                tuning.withSpare(bank.spare()).withGateways(bank.gateways()),
                 known.roster(),
                 known.handovers(),
                 backups);

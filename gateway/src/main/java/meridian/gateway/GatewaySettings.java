@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.client.ClientSettings;
 import meridian.client.store.BackupSettings;
 import meridian.gateway.access.Grant;
 import meridian.protocol.json.Json;
@@ -47,8 +48,15 @@ public record GatewaySettings(
     /// @param tokenFile holds the token for payments
     /// @param tokens the bank's further tokens
     /// @param spare does not open when it starts, but only once a caller waits and no other gateway writes
+    /// @param gateways how many the bank runs, or 0 if that is not stated
     public record HostedBank(
-            String bank, Path paymentKey, Path gatewayKey, Path tokenFile, List<Grant> tokens, boolean spare) {
+            String bank,
+            Path paymentKey,
+            Path gatewayKey,
+            Path tokenFile,
+            List<Grant> tokens,
+            boolean spare,
+            int gateways) {
         public HostedBank {
             Names.checkBank(bank);
             tokens = List.copyOf(tokens);
@@ -72,7 +80,7 @@ public record GatewaySettings(
         }
 
         static HostedBank fromJson(JsonNode json, SettingsFile file) {
-            Json.allowOnly(json, "bank", "payment_key", "gateway_key", "token_file", "tokens", "spare");
+            Json.allowOnly(json, "bank", "payment_key", "gateway_key", "token_file", "tokens", "spare", "gateways");
             return new HostedBank(
                     Json.text(json, "bank"),
                     file.path(json, "payment_key"),
@@ -81,7 +89,8 @@ public record GatewaySettings(
                     json.has("tokens")
                             ? Json.list(json, "tokens", MAX_TOKENS, token -> Grant.fromJson(token, file))
                             : List.of(),
-                    json.has("spare") && Json.bool(json, "spare"));
+                    json.has("spare") && Json.bool(json, "spare"),
+                    json.has("gateways") ? Json.integer(json, "gateways", 1, ClientSettings.MAX_GATEWAYS) : 0);
         }
 
         ObjectNode toJson() {
@@ -91,6 +100,7 @@ public record GatewaySettings(
                     .put("gateway_key", gatewayKey.toString())
                     .put("token_file", tokenFile.toString())
                     .put("spare", spare);
+            if (gateways > 0) json.put("gateways", gateways);
             json.putArray("tokens").addAll(tokens.stream().map(Grant::toJson).toList());
             return json;
         }

@@ -2,6 +2,7 @@ package meridian.cli.gateway;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,9 @@ import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnPorts;
+import meridian.client.ClientSettings;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
 import meridian.protocol.crypto.Hash;
@@ -32,6 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// paths relative.
 record BankGateways(Cluster cluster, String bank) {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ANNOUNCE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration ANNOUNCE_PAUSE = Duration.ofMillis(200);
 
     /// The settings that name a file which a spare shares with its writer.
     private static final List<String> SHARED_PATHS = List.of(
@@ -89,7 +94,7 @@ record BankGateways(Cluster cluster, String bank) {
     }
 
     /// A process beside the writer's, with the same keys and token. Run again, it returns the same one.
-    Entry addSpare(int port) throws IOException {
+    Entry addSpare(int port) throws IOException, InterruptedException {
         Entry writer = requireLocal(writer());
         String name = unusedName();
         ObjectNode settings = settingsOf(writer).put("name", name).put("data", "data");
@@ -105,6 +110,13 @@ record BankGateways(Cluster cluster, String bank) {
             if (earlier.bank().equals(bank) && earlier.url().equals(url)) return earlier;
         }
         OwnPorts.requireFree(cluster, name, port);
+        int count = Math.max(part.path("gateways").asInt(0), all().size() + 1);
+        if (count > ClientSettings.MAX_GATEWAYS)
+            throw new CommandFailure("the nodes admit " + ClientSettings.MAX_GATEWAYS + " gateways of a bank");
+        part.put("gateways", count);
+        for (Entry gateway : all()) {
+            if (isLocal(gateway)) announce(gateway, count);
+        }
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
         FolderStore.passNotesOn(GatewaySettings.read(cluster.settingsOf(writer)).data(), cluster.folderOf(spare));
@@ -114,6 +126,36 @@ record BankGateways(Cluster cluster, String bank) {
                 Stream.concat(cluster.file().spares().stream(), Stream.of(spare))
                         .toList());
         return spare;
+    }
+
+    /// A gateway that takes itself for the only one must know better before the other can pay. Its settings come
+    /// first, so that one which starts meanwhile reads them.
+    private void announce(Entry gateway, int count) throws IOException, InterruptedException {
+        ObjectNode settings = settingsOf(gateway);
+        partIn(settings).put("gateways", count);
+        save(gateway, settings);
+        long deadlineNanos = System.nanoTime() + ANNOUNCE_TIMEOUT.toNanos();
+        try (var http = new ClusterHttp(cluster)) {
+            while (isRunning(http, gateway)) {
+                Entry operated = BankTokens.forScope(cluster, gateway, Scope.OPERATE);
+                var request = ClusterHttp.request(operated, "/v1/gateways/" + count, PROBE_TIMEOUT);
+                try {
+                    http.exchange(gateway, request.POST(BodyPublishers.noBody()));
+                    return;
+                } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
+                    if (System.nanoTime() - deadlineNanos > 0)
+                        throw new CommandFailure(
+                                e.getMessage() + ". It must hear of the spare first, or be stopped", e);
+                    Thread.sleep(ANNOUNCE_PAUSE);
+                }
+            }
+        }
+    }
+
+    /// Another program may host it, with no pid file.
+    private boolean isRunning(ClusterHttp http, Entry gateway) {
+        return new Processes(cluster).find(gateway).isPresent()
+                || http.probe(gateway, "/health", PROBE_TIMEOUT).join().isPresent();
     }
 
     private static void rebasePaths(ObjectNode settings, Path writersFolder) {

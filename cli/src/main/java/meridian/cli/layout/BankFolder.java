@@ -197,7 +197,8 @@ public final class BankFolder {
                     node.address(),
                     loopback(node.address().port() + 1, null)));
         }
-        var gateways = files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO);
+        var gateways =
+                files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO, 1);
         var file = new ClusterFile(
                 ClusterFile.VERSION,
                 ProcessFiles.GENESIS,

@@ -29,8 +29,8 @@ final class Callers {
     private long sweepNanos;
 
     /// @param whyUnanswered the reason to give those whose time runs out
-    Callers(Loop loop, GatewayStore store, Supplier<String> whyUnanswered) {
-        untold = new Untold(store);
+    Callers(Loop loop, Untold untold, Supplier<String> whyUnanswered) {
+        this.untold = untold;
         this.loop = loop;
         firstAnswers = new FirstAnswers(loop, this);
         wishes = new Wishes(loop::nanoTime);

@@ -308,6 +308,14 @@ public final class Gateway implements Receiver {
         });
     }
 
+    /// Tells it that the bank now runs at least so many gateways. Call it before the new one starts.
+    public CompletableFuture<GatewayStatus> expectGateways(int count, Duration timeout) {
+        return call(timeout, _ -> {
+            engine.tenure.writes().callers().untold().twinned(count - 1);
+            return completedFuture(engine.status());
+        });
+    }
+
     /// Signs with another of the bank's payment keys from now on, and completes once no batch signed by the old one
     /// can still apply. No write is refused or lost. It fails with [IllegalArgumentException] if the key is not in
     /// force.

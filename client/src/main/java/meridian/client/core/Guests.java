@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,12 +26,18 @@ final class Guests {
     /// A little before a spare that hears no writer answers from its own index.
     private static final long ALONE_NANOS = 1_100_000_000;
 
+    private static final long COUNTING_GAP_NANOS = 100_000_000;
+
+    /// No spare has shown it.
+    private static final Untold.Place NOWHERE = new Untold.Place(Long.MAX_VALUE, 0);
+
     private final Environment environment;
     private final Loop loop;
     private final Tenure tenure;
     private final Fitness fitness;
     private final Reads reads;
     private final Map<Long, Guest> bySpare = new HashMap<>();
+    private boolean isCounting;
 
     Guests(Environment environment, Tenure tenure, Fitness fitness, Reads reads) {
         this.environment = environment;
@@ -48,19 +55,15 @@ final class Guests {
             guest = new Guest(letter, carrier);
             bySpare.put(letter.spare(), guest);
         }
-        // A spare that has started again is a new guest, but is never heard beside its old self.
-        long sinceNanos = guest.firstNanos;
-        long heardSince = bySpare.values().stream()
-                .filter(other -> other.firstNanos - sinceNanos <= 0 && other.heardNanos - sinceNanos >= 0)
-                .count();
-        tenure.writes().callers().untold().twinned((int) heardSince);
+        tenure.writes().callers().untold().twinned(1);
         guest.receive(carrier, letter);
     }
 
     void tick() {
         long now = loop.nanoTime();
         Untold untold = tenure.writes().callers().untold();
-        if (bySpare.size() < untold.twins()) untold.forget();
+        forgetIfOneIsMissing();
+        if (bySpare.size() > untold.twins() && !isCounting) count(untold);
         for (Guest guest : List.copyOf(bySpare.values())) {
             if (now - guest.heardNanos > GONE_NANOS) guest.close();
             else if (now - guest.heardNanos > ALONE_NANOS)
@@ -68,9 +71,30 @@ final class Guests {
         }
     }
 
+    private void forgetIfOneIsMissing() {
+        Untold untold = tenure.writes().callers().untold();
+        if (bySpare.size() < untold.twins()) untold.forget();
+    }
+
+    /// A spare that has started again is a new guest, and letters of its old self may come at any later time. Only
+    /// those that answer one question were alive together.
+    private void count(Untold untold) {
+        isCounting = true;
+        long deadlineNanos = loop.nanoTime() + ALONE_NANOS;
+        var alive = new ArrayList<Guest>();
+        for (Guest guest : List.copyOf(bySpare.values())) {
+            var _ = guest.askShown(List.of(NOWHERE), deadlineNanos).thenAccept(shown -> {
+                if (shown.isEmpty()) alive.add(guest);
+                untold.twinned(alive.size());
+            });
+        }
+        loop.after(COUNTING_GAP_NANOS, () -> isCounting = false);
+    }
+
     /// The positions of those outcomes that some spare had shown when this was called. One that does not say so
     /// in time may have shown all.
     CompletableFuture<BitSet> shownAmong(List<Untold.Place> places, long deadlineNanos) {
+        forgetIfOneIsMissing();
         var shown = CompletableFuture.completedFuture(new BitSet());
         for (Guest guest : bySpare.values()) {
             shown = shown.thenCombine(guest.askShown(places, deadlineNanos), (all, more) -> {
@@ -98,8 +122,7 @@ final class Guests {
         Peer.Node route;
         long serial;
         long probed;
-        final long firstNanos = loop.nanoTime();
-        long heardNanos = firstNanos;
+        long heardNanos = loop.nanoTime();
         ClientMessage.@Nullable Relay reply;
         boolean isClosed;
 

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 /// away, and each names the last opening that it has executed.
 ///
 /// A quorum that names this life's includes an honest signer of every certificate, and is proof. An outage leaves too
-/// few for that. A bank with no sign of a second gateway is then refused on the word of enough members to include a
-/// signer. Otherwise the answer stays `unknown`.
+/// few for that. Then only a bank's word that it runs one gateway rules a takeover out, and not even that if this
+/// gateway or a member knows better. So enough members are still asked to include a signer. Otherwise the answer stays
+/// `unknown`.
 final class Refusals {
     /// Members answer from their network's threads, also in an overload.
     private static final long PATIENCE_NANOS = 1_000_000_000;
@@ -120,6 +121,7 @@ final class Refusals {
 
     private boolean isWordEnough() {
         return !fitness.hasQuorum()
+                && environment.settings().gateways() == 1
                 && !callers.untold().hasTwin()
                 && !environment.settings().spare();
     }

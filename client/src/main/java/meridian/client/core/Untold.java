@@ -35,9 +35,9 @@ final class Untold {
     private int twins;
     private long era;
 
-    Untold(GatewayStore store) {
+    Untold(GatewayStore store, int statedGateways) {
         this.store = store;
-        twins = store.twins();
+        twins = Math.max(store.twins(), statedGateways - 1);
     }
 
     /// Changes with each [#forget]. An outcome of a batch that was begun in an earlier one may have been told
@@ -46,14 +46,14 @@ final class Untold {
         return era;
     }
 
-    /// So many other gateways of the bank have been heard at once.
+    /// The bank has at least so many other gateways.
     void twinned(int count) {
         if (count <= twins) return;
         twins = count;
         store.keepTwins(count);
     }
 
-    /// The most that this gateway has heard at once, in any life.
+    /// As many as its settings state, or the most that it has learnt of in any life if that is more.
     int twins() {
         return twins;
     }

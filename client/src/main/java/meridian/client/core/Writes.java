@@ -53,7 +53,8 @@ final class Writes {
         this.environment = environment;
         this.tenure = tenure;
         this.fitness = fitness;
-        callers = new Callers(environment.loop(), environment.store(), this::whyUnanswered);
+        var untold = new Untold(environment.store(), environment.settings().gateways());
+        callers = new Callers(environment.loop(), untold, this::whyUnanswered);
         refusals = new Refusals(environment, certificates, floor, fitness, nodes, callers);
     }
 

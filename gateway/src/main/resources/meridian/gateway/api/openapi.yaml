@@ -408,6 +408,16 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/gateways/{count}:
+    post:
+      operationId: expectGateways
+      summary: Tell this gateway, before another starts, that the bank runs at least so many
+      parameters:
+        - { name: count, in: path, required: true, schema: { type: integer, minimum: 2, maximum: 8 } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Error" }
   /health:
     get:
       operationId: getHealth

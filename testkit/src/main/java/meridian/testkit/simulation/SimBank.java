@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import meridian.client.Await;
+import meridian.client.ClientSettings;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -64,11 +65,23 @@ public final class SimBank {
         return await;
     }
 
-    /// Starts a spare on another machine, with an empty disk.
+    /// Starts a spare on another machine, with an empty disk. As with `gateway add-spare`, the others are told first.
     public SimGateway addSpare() {
+        int count = Math.min(gateways.size() + 1, ClientSettings.MAX_GATEWAYS);
+        gateways.forEach(each -> each.stateGateways(count));
+        return addSpare(count);
+    }
+
+    /// Starts one that no settings count, such as a program that uses the SDK.
+    public SimGateway addUnannouncedSpare() {
+        return addSpare(0);
+    }
+
+    private SimGateway addSpare(int statedGateways) {
         String name = gateways.getFirst().name() + (char) ('a' + gateways.size());
         var spare = new SimGateway(world, name, gateway.site(), index, roster, gateway.paymentKey(), true);
         gateways.add(spare);
+        spare.stateGateways(statedGateways);
         spare.start();
         return spare;
     }

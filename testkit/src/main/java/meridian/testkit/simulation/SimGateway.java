@@ -56,6 +56,7 @@ public final class SimGateway extends Host {
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
+    private int statedGateways = 1;
 
     private int takeovers;
 
@@ -126,6 +127,15 @@ public final class SimGateway extends Host {
         Endpoint next = reconnect();
         connections = next;
         next.listen(core());
+    }
+
+    /// Sets the number of gateways in its settings, where 0 leaves it out, and tells a running process of more.
+    public void stateGateways(int count) {
+        statedGateways = count;
+        if (!isUp() || count < 2) return;
+        process().run(() -> {
+            var _ = core().expectGateways(count, CALL_TIMEOUT);
+        });
     }
 
     public void hangIndex() {
@@ -248,7 +258,7 @@ public final class SimGateway extends Host {
                 List.of(),
                 founding.scheme,
                 bank,
-                world.tuning().client().withSpare(spare),
+                world.tuning().client().withSpare(spare).withGateways(statedGateways),
                 life.loop("gateway"),
                 life.loop("signer")::post,
                 new CurrentConnections(),

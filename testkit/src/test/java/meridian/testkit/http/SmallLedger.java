@@ -130,7 +130,8 @@ final class SmallLedger implements AutoCloseable {
                     Path.of(bank + ".gateway"),
                     tokenOf(bank),
                     grantsOf(bank),
-                    false));
+                    false,
+                    1));
         }
         var settings = new GatewaySettings(
                 GATEWAY, Path.of("genesis.json"), Path.of(GATEWAY), httpOf(GATEWAY), hosted, Duration.ZERO);

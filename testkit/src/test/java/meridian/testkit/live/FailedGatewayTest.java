@@ -2,6 +2,7 @@ package meridian.testkit.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.live.LiveCluster.eventually;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -15,10 +16,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executors;
+import meridian.cli.cluster.Cluster;
 import meridian.client.ClientSettings;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
 import meridian.client.host.HostedGateway;
+import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,31 @@ class FailedGatewayTest {
                 frozen.stop(0);
             }
         }
+    }
+
+    @Test
+    void addSpareTellsTheWriterBeforeTheSpareRuns(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
+            Path writer = dir.resolve("cluster/gateway-1");
+            assertEquals(1, statedGateways(writer));
+            try {
+                cluster.run("gateway add-spare B01 --port", portOfWriter(cluster) + 2)
+                        .succeeded();
+
+                assertEquals(2, statedGateways(writer));
+                assertEquals(2, statedGateways(dir.resolve("cluster/gateway-2")));
+                assertTrue(Files.readString(writer.resolve("log")).contains("/v1/gateways/2"));
+            } finally {
+                cluster.run("down");
+            }
+        }
+    }
+
+    private static int statedGateways(Path process) {
+        return GatewaySettings.read(process.resolve(Cluster.SETTINGS))
+                .banks()
+                .getFirst()
+                .gateways();
     }
 
     @Test

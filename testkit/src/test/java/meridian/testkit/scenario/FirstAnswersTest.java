@@ -9,13 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.vote.Commit;
-import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Placement;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
@@ -56,15 +56,15 @@ class FirstAnswersTest {
 
     @Test
     void nothingIsNewWhileOneOfTwoSparesHasLongBeenSilent() {
-        var _ = bank.addSpare();
-        SimGateway silent = cutOffFromTheWriter();
+        var _ = bank.addUnannouncedSpare();
+        SimGateway silent = cutOffFromTheWriter(bank.addUnannouncedSpare());
 
         requireReplayAfterALookupAt(silent);
     }
 
     @Test
     void nothingIsNewAtAWriterThatHasStartedSinceItsSpareFellSilent() {
-        SimGateway silent = cutOffFromTheWriter();
+        SimGateway silent = cutOffFromTheWriter(bank.addUnannouncedSpare());
         writer.restart();
         consortium.runFor(ofSeconds(5));
 
@@ -72,9 +72,8 @@ class FirstAnswersTest {
     }
 
     @Test
-    @KnownBug("was called new after a lookup")
     void nothingIsNewAtAWriterThatHasNeverHeardFromItsSpare() {
-        SimGateway silent = cutOffFromTheWriter();
+        SimGateway silent = cutOffFromTheWriter(bank.addSpare());
         writer.wipe();
         writer.start();
         consortium.runFor(ofSeconds(5));
@@ -93,14 +92,32 @@ class FirstAnswersTest {
         assertTrue(resend(writer, late).replayed(), "new after the other gateway had told it");
     }
 
+    @Test
+    void lateLettersOfASparesFormerSelfCountAsNoThirdGateway() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(2));
+        var hasRestarted = new AtomicBoolean();
+        var slow = consortium
+                .network()
+                .hold(sent -> sent.isTo(writer) && sent.carries(ClientMessage.Relay.class) && !hasRestarted.get());
+        consortium.runFor(ofSeconds(1));
+        spare.restart();
+        consortium.runFor(ofMillis(100));
+        hasRestarted.set(true);
+        consortium.runFor(ofSeconds(2));
+        slow.end();
+        consortium.runFor(ofSeconds(15));
+
+        assertFalse(resend(writer, paidAfterItsTimeout()).replayed());
+    }
+
     private SimGateway takeOverAsANewcomer() {
-        SimGateway newcomer = bank.addSpare();
+        SimGateway newcomer = bank.addUnannouncedSpare();
         resend(newcomer, transfer());
         return newcomer;
     }
 
-    private SimGateway cutOffFromTheWriter() {
-        SimGateway spare = bank.addSpare();
+    private SimGateway cutOffFromTheWriter(SimGateway spare) {
         consortium.runFor(ofSeconds(2));
         consortium.network().drop(sent -> sent.isFrom(spare) && sent.carries(ClientMessage.Relay.class));
         consortium.runFor(ofSeconds(11));

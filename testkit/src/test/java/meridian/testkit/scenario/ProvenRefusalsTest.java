@@ -68,10 +68,47 @@ class ProvenRefusalsTest {
         assertEquals(Status.UNKNOWN, call.join().status());
     }
 
-    /// The writer cannot tell this from an outage in which the other two members are down.
+    @Test
+    void aWriterThatIsCutOffWithALiarKnowsNoFateByDefault() {
+        writer.stateGateways(0);
+        writer.restart();
+        consortium.runFor(ofSeconds(3));
+        cutTheWriterOffWithALiar();
+
+        assertEquals(Status.UNKNOWN, send(writer, paidByANewcomer()).status());
+    }
+
+    @Test
+    void anOnlyGatewayKnowsNoFateOnceItHasBeenToldOfASpare() {
+        cutTheWriterOffWithALiar();
+        assertEquals(Status.REFUSED, send(writer, transfer()).status());
+
+        assertEquals(Status.UNKNOWN, send(writer, paidBy(bank.addSpare())).status());
+    }
+
+    @Test
+    void aWipedWriterKnowsOfItsSpareFromItsSettings() {
+        SimGateway spare = bank.addSpare();
+        spare.kill();
+        writer.wipe();
+        writer.start();
+        consortium.runFor(ofSeconds(3));
+        cutTheWriterOffWithALiar();
+        spare.start();
+
+        assertEquals(Status.UNKNOWN, send(writer, paidBy(spare)).status());
+    }
+
     @Test
     @KnownBug("refused what was on the ledger before the call")
-    void aWriterThatIsCutOffWithALiarKnowsNoFate() {
+    void aWriterWhoseSettingsFalselySayThatItIsAloneKnowsNoFate() {
+        cutTheWriterOffWithALiar();
+
+        assertEquals(Status.UNKNOWN, send(writer, paidByANewcomer()).status());
+    }
+
+    /// The writer cannot tell this from an outage in which the other two members are down.
+    private void cutTheWriterOffWithALiar() {
         SimNode liar = consortium.voters().get(0);
         SimNode cutOff = consortium.voters().get(1);
         var truths = new ArrayList<ClientMessage.Polled>();
@@ -86,8 +123,6 @@ class ProvenRefusalsTest {
                     told.number(), told.epoch(), 0, truths.getFirst().opening()));
         });
         consortium.runFor(ofSeconds(3));
-
-        assertEquals(Status.UNKNOWN, send(writer, paidByANewcomer()).status());
     }
 
     private void letTheWriterHearOnlyAnswersToPolls() {
@@ -103,8 +138,12 @@ class ProvenRefusalsTest {
     }
 
     private Operation paidByANewcomer() {
+        return paidBy(bank.addUnannouncedSpare());
+    }
+
+    private Operation paidBy(SimGateway gateway) {
         Operation paid = transfer();
-        assertTrue(send(bank.addSpare(), paid).isApplied());
+        assertTrue(send(gateway, paid).isApplied());
         return paid;
     }
 
