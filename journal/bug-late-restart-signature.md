@@ -14,4 +14,4 @@
 
 **Test.** `CallOffTest.aRestartCannotBeFinishedOnceItsSignersHaveGoneOnWithoutIt` plays the case on real processes: four sign, go on and pay, and then the fifth signs. Also `RestartSignaturesTest`.
 
-**Cost.** `sign` restarts all the bank's nodes. A bank that has replaced its governance key since the plan's roster cannot refuse it, and is told so.
+**Cost.** `sign` restarts all the bank's nodes.

@@ -12,9 +12,13 @@
 - A node or gateway that hears of a restart from a peer follows it only if over two thirds of its own roster's banks have signed. A node that is loading waits until it has that roster. Overruling a handover took only a third before, which the signatures on a plan that was called off could have supplied.
 - A bank with no ledger refuses a plan that ends below a certificate in its own report, and any plan whose reports cannot rule out a lost certificate, unless it adds `--void-lost-blocks`.
 
-**A bank that has lost all its data.** We argued that it cannot tell the old key from the new. That holds only if it may lose everything that it has stored since, and a check pointed out that the ceremony already relies on files beside the identity key. So each node now notes there every governance key that it sees replaced (`ReplacedKeys`). `sign` refuses a plan with a report under such a key, and counts no vote by it. `BallotsTest.aBankThatHasLostItsDataRefusesAReportUnderAKeyThatItSawReplaced` shows it. If a restart voids the change itself, the banks that saw it go on distrusting the old key in ceremonies.
+**A bank that has lost all its data.** We argued that it cannot tell the old key from the new. That holds only if it may lose everything that it has stored since, and a check pointed out that the ceremony already relies on files beside the identity key. So each node now notes there [the latest keys that it has seen](bug-bank-admitted-in-lost-blocks.md). `sign` refuses a plan with a report under a replaced key, and counts no vote by it, unless [the later key has signed too](bug-no-ceremony-below-new-keys.md). `LostRostersTest.aBankThatHasLostItsDataRefusesAReportUnderAKeyThatItSawReplaced` shows it.
 
-**What is left.** A bank whose nodes never saw the change, or that has lost those files too, and that reaches no honest node. A restart on the thief's word needs every honest signer to be such a bank. A cure is known and not built: a change of key would be complete only once n - q + 1 + f banks have acknowledged those files, so that any q signers include an honest one that has them. It needs a new message, and 12 banks of 30 up for each change. `KnownRestartGapsTest.aBankThatNeverSawAChangeOfKeyRefusesAReportUnderAReplacedKey` is marked `@KnownBug`. Offline `verify` is in the same position.
+**What is left.** A bank whose nodes never saw the change, or that has lost that file too, and that reaches no honest node. It sees just what it would see had there been no change, so no design can make it refuse. `KnownRestartGapsTest.aBankThatNeverSawAChangeOfKeyRefusesAReportUnderAReplacedKey` is marked `@KnownBug`. Offline `verify` is in the same position.
+
+What matters is whether the restart can be finished. The change was certified, so with at most f liars, the thief among them, f + 1 honest members executed it, and their banks refuse the thief's report. No bank then confirms without both `--void-lost-blocks` and `--members-gone`. That assumes that they did not crash between executing the block and noting it, and then lose their data.
+
+**Not built.** A change of key could count as complete only once n - q + 1 + f banks have acknowledged their notes, so that any q signers include an honest one that has it. That needs a signed message from every node, a way to the command, and 12 banks of 30 up for each change. It would add only the case with both options, and the lone bank would still sign.
 
 **Test.** `RestartSignaturesTest.aNodeThatHasExecutedAChangeOfGovernanceKeyRefusesARestartThatNeedsTheOldKey`.
 

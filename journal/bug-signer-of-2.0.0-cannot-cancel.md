@@ -8,7 +8,7 @@
 
 **Fix.** `cancel --signed PLAN` takes that signature for one of ballot 1, and frees the bank with the usual refusals. A bank that has approved any restart of the ceremony cannot refuse.
 
-**Left.** If so many signed under 2.0.0 that too few can refuse, a liar can still finish that plan, so they stay out until it is finished.
+If so many signed that too few can refuse, [they replace their keys first](bug-upgrade-stops-signers-ledger.md).
 
 **Test.** `BallotsTest.aSignatureOfAnEarlierReleaseCanBeCalledOff`.
 

@@ -203,6 +203,10 @@ class Consortium:
         plan = reports / "restart.json"
         consent = ["--void-lost-blocks"] if may_void or after_a_fork else []
         parties[0].run("restart", "plan", *consent, "--out", plan, *reports.glob("*.report.json"))
+        # The options excuse absent banks and members. They must not hide the loss of anything that was reported.
+        planned = json.loads(plan.read_text())
+        require("void" not in planned, f"the plan voids {planned.get('void')}")
+        require(planned["last_height"] > max(seen.values()), "the plan ends below a bank's books")
         for bank in parties * 3:
             bank.run("restart", "sign", *consent, *(["--members-gone"] if after_a_fork else []), plan)
         at_once(lambda bank: bank.run("restart", "finish", plan), parties)

@@ -1,5 +1,6 @@
 #!/usr/bin/env node
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { parseArgs } from "node:util";
 import { stringify } from "lossless-json";
 import { parseGenesis, Verifier } from "./index.js";
@@ -14,6 +15,9 @@ function run(): string {
   if (!file || others.length > 0 || !values.genesis) throw new Error(USAGE);
   const genesis = parseGenesis(readFileSync(values.genesis, "utf8"));
   const verifier = new Verifier(genesis);
+  // A restart ceremony leaves this beside the genesis, so that no voided proof passes there.
+  const restarts = join(dirname(values.genesis), "restarts.json");
+  if (existsSync(restarts)) verifier.follow(readFileSync(restarts, "utf8"));
   if (values.epochs) verifier.follow(readFileSync(values.epochs, "utf8"));
   const proven = verifier.verify(readFileSync(file, "utf8"));
   return `${stringify({ ledger: genesis.hash.toString("hex"), ...proven }, null, 2)}`;

@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.node.hashing.VectorHashing;
 import meridian.node.http.Access;
 import meridian.node.http.NodeApi;
@@ -24,6 +25,7 @@ import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
+import meridian.replica.restart.Abstention;
 import meridian.replica.seat.OrderingSettings;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
@@ -71,6 +73,7 @@ public final class NodeProcess implements AutoCloseable {
         FileDisk disk = FileDisk.at(settings.data(), ports::beforeSync);
         resources.add(disk.files()::closeAll);
         var label = new DataLabel(disk, settings.data(), genesis.hash());
+        long signedRestart = signedRestart();
 
         var threads = resources.add(new NetworkThreads());
         var listen = Addresses.resolve(listenAddress());
@@ -83,12 +86,12 @@ public final class NodeProcess implements AutoCloseable {
         platform.host("ordering", threads.votes());
         platform.host("results", threads.gateways());
         Platform ported = ports.wrap(platform);
-        var replica = new Replica(ported, config(ports, identity));
+        var replica = new Replica(ported, config(ports, identity, signedRestart));
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
         pinning.tell(network::update, replica.catchup()::isLevelWithPeers);
         replica.follower().listen(pinning);
         replica.follower().listen(label);
-        replica.follower().listen(new ReplacedKeys(settings, genesis.roster()));
+        replica.follower().listen(new KnownBanksFile(settings, genesis, replica.follower()::epochs));
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
         if (label.exists()) QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
@@ -106,7 +109,7 @@ public final class NodeProcess implements AutoCloseable {
                         + settings.http().listen());
     }
 
-    private ReplicaConfig config(Ports ports, Signer identity) {
+    private ReplicaConfig config(Ports ports, Signer identity, long signedRestart) {
         return new ReplicaConfig(
                 genesis,
                 ports.wrap(Ed25519.SCHEME),
@@ -116,7 +119,16 @@ public final class NodeProcess implements AutoCloseable {
                 OrderingSettings.DEFAULT.with(settings.timing()),
                 settings.follower(),
                 new FormerKeyFiles(settings.identityKey()),
-                new RestartMarks(settings).newest());
+                signedRestart);
+    }
+
+    /// The epoch for the node's [Abstention]. It may read the data folder, which nothing else must have open yet.
+    private long signedRestart() {
+        return Stream.concat(
+                        new RestartMarks(settings, genesis.hash()).all().stream(),
+                        RestartApprovals.binding(settings, genesis))
+                .max(Long::compare)
+                .orElse(Abstention.NONE);
     }
 
     private Address listenAddress() {

@@ -43,7 +43,11 @@ public final class Approvals {
     }
 
     public static List<Approval> fromJson(JsonNode file) {
-        return Json.list(file, "approvals", Roster.MAX_BANKS, json -> {
+        return fromJson(file, Roster.MAX_BANKS);
+    }
+
+    public static List<Approval> fromJson(JsonNode file, int most) {
+        return Json.list(file, "approvals", most, json -> {
             Json.allowOnly(json, "bank", "signature");
             return new Approval(Json.text(json, "bank"), Json.parsed(json, "signature", Signature::fromHex));
         });

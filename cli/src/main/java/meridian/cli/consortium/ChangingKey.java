@@ -37,6 +37,12 @@ record ChangingKey(Path file) {
         DurableFiles.move(sibling(".next"), file);
     }
 
+    /// The old key stays in the file, below the new one.
+    void adoptAndKeepOld() throws IOException {
+        if (Files.exists(file)) KeyFile.inherit(sibling(".next"), file);
+        adopt();
+    }
+
     /// Keeps the old key until [#confirm] or [#undo]. At every step the node has a key to start with.
     void adoptOnTrial() throws IOException {
         noteAsFormer();

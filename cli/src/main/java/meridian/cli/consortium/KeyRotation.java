@@ -63,7 +63,9 @@ final class KeyRotation {
             if (earlierRotationUnfinished) retireAllBut(KeyFile.read(key.file()).key(), kind, false);
             own.enact(new Change.AddKey(own.name(), kind, ProvenKey.of(fresh, own.name(), own.domain())));
         }
-        key.adopt();
+        // A restart ceremony may count the keys of an earlier roster.
+        if (kind == Change.KeyKind.GOVERNANCE) key.adoptAndKeepOld();
+        else key.adopt();
         if (!isOnlyOne) finish(fresh.key(), kind, keepsOld);
     }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -17,6 +18,8 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
 import meridian.transport.process.KeyFile;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +70,41 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         return Approval.of(subject, name, KeyFile.read(keyFile(Change.KeyKind.GOVERNANCE)), domain);
     }
 
+    /// Under the key that this roster names, if that is one which the bank has since replaced and still keeps.
+    public Approval approve(Signable subject, Roster roster) {
+        return replacedKeyIn(roster)
+                .map(key -> Approval.of(subject, name, key, domain))
+                .orElseGet(() -> approve(subject));
+    }
+
+    /// Under its present key, and each replaced one that it keeps.
+    public List<Approval> approveWithEveryKey(Signable subject) {
+        return governanceKeys().stream()
+                .map(key -> Approval.of(subject, name, key, domain))
+                .toList();
+    }
+
+    public boolean hasPresentKeyIn(Roster roster) {
+        Bank listed = roster.bankNamed(name);
+        return listed != null && governanceKeys().getFirst().key().equals(listed.governanceKey());
+    }
+
+    public boolean hasReplacedKeyOf(Roster roster) {
+        return replacedKeyIn(roster).isPresent();
+    }
+
+    private Optional<Signer> replacedKeyIn(Roster roster) {
+        Bank listed = roster.bankNamed(name);
+        return governanceKeys().stream()
+                .skip(1)
+                .filter(key -> listed != null && key.key().equals(listed.governanceKey()))
+                .findFirst();
+    }
+
+    private List<Signer> governanceKeys() {
+        return KeyFile.readAll(keyFile(Change.KeyKind.GOVERNANCE));
+    }
+
     public boolean hasTreasuryKey() {
         return Files.exists(keyFile(Change.KeyKind.TREASURY));
     }
@@ -89,6 +127,10 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
     Act.Governance signed(Change.Own change) throws IOException {
         Proposal proposal =
                 ProposalFile.propose(change, Expiry.after(LIFE_OF_OWN_ACT, Proposal.MAX_LIFE_OF_OWN_ACT, cluster));
-        return new Act.Governance(proposal, List.of(approve(proposal)));
+        // A restart may have put a replaced key back in force. It signs nothing but its replacement.
+        Approval approval = change instanceof Change.AddKey added && added.kind() == Change.KeyKind.GOVERNANCE
+                ? approve(proposal, OwnNodes.stateOf(cluster).roster())
+                : approve(proposal);
+        return new Act.Governance(proposal, List.of(approval));
     }
 }

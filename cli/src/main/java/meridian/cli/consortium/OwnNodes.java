@@ -16,6 +16,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ConfirmedRoster;
+import meridian.cli.cluster.Processes;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.crypto.Ed25519;
@@ -33,6 +34,7 @@ public final class OwnNodes implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration LOADING = Duration.ofMinutes(10);
     /// More than can be down while the ledger runs, where the folder is a whole sandbox.
     private static final int MAX_ASKED = 14;
 
@@ -100,6 +102,22 @@ public final class OwnNodes implements AutoCloseable {
         return tryNewest()
                 .filter(after -> after.height() > before.get().height())
                 .isPresent();
+    }
+
+    /// The same for nodes that may just have been started. They have time to load, and then to find the others.
+    public boolean awaitProgress() throws InterruptedException {
+        var processes = new Processes(cluster);
+        long start = System.nanoTime();
+        while (tryNewest().isEmpty()) {
+            boolean isLoading = cluster.nodes().stream()
+                    .anyMatch(node -> processes.find(node).isPresent());
+            if (!isLoading || System.nanoTime() - start > LOADING.toNanos()) return false;
+            Thread.sleep(POLL);
+        }
+        for (start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); Thread.sleep(POLL)) {
+            if (seeProgress()) return true;
+        }
+        return false;
     }
 
     /// Whether any is up to date and sees progress.

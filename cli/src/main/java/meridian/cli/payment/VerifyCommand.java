@@ -15,6 +15,7 @@ import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,18 @@ public final class VerifyCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        var verifier = new Verifier(readGenesis(), Ed25519.SCHEME);
+        var verifier = verifierOf(readGenesis(), genesisFile);
         if (epochsFile != null) check(epochsFile, epochs -> verifier.follow(Json.parse(epochs)));
         check(file, proof -> Terminal.out().println(formatOf(proof).verify(proof, verifier)));
         return 0;
+    }
+
+    /// One that knows of the restart ceremonies which were finished in the genesis file's folder.
+    static Verifier verifierOf(Genesis genesis, Path genesisFile) throws IOException {
+        var verifier = new Verifier(genesis, Ed25519.SCHEME);
+        Path restarts = genesisFile.resolveSibling(EpochsFile.RESTARTS);
+        if (Files.exists(restarts)) check(restarts, epochs -> verifier.follow(Json.parse(epochs)));
+        return verifier;
     }
 
     private static void check(Path file, Consumer<byte[]> check) throws IOException {

@@ -17,13 +17,13 @@ import meridian.gateway.iso.Message.Party;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
-import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verified;
+import meridian.protocol.proof.Verifier;
 import meridian.server.process.SettingsFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,7 +55,7 @@ public final class VerifyMessageCommand implements Subcommand {
         }
         Genesis genesis = SettingsFile.readGenesis(genesisFile);
         byte[] json = VerifyCommand.read(receiptFile);
-        Verified<Receipt> receipt = verified(json, genesis);
+        Verified<Receipt> receipt = verified(json, VerifyCommand.verifierOf(genesis, genesisFile));
         if (!(receipt.value().operation() instanceof Operation.Transfer transfer)
                 || receipt.value().outcome() != Outcome.APPLIED) {
             throw new CommandFailure("no payment was made: " + receipt.statement());
@@ -94,9 +94,9 @@ public final class VerifyMessageCommand implements Subcommand {
         return 0;
     }
 
-    private Verified<Receipt> verified(byte[] json, Genesis genesis) {
+    private Verified<Receipt> verified(byte[] json, Verifier verifier) {
         try {
-            return Receipt.verify(Json.parse(json), genesis, Ed25519.SCHEME);
+            return verifier.receipt(Json.parse(json));
         } catch (RuntimeException e) {
             throw new CommandFailure(receiptFile + " proves nothing: " + Causes.describe(e), e);
         }

@@ -22,6 +22,17 @@ final class Losses {
 
     /// Tells of all that the plan drops, and refuses a loss, or one that another report could prevent, that was not
     /// accepted.
+    void review(Plan plan, LaterKeys later) {
+        review(plan);
+        if (later.admitted().isEmpty()) return;
+        String doubt = "the plan cannot ask " + String.join(", ", later.admitted())
+                + ", whose admission came after its roster, for certificates that no report shows";
+        if (!accepted)
+            throw new CommandFailure(
+                    doubt + ": plan on a node that has those blocks, or go on with --void-lost-blocks");
+        Terminal.note("Going on although " + doubt);
+    }
+
     void review(Plan plan) {
         List<String> reporters =
                 plan.reports().stream().map(signed -> signed.report().bank()).toList();

@@ -1,22 +1,24 @@
 package meridian.cli.restart;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.OwnBank;
+import meridian.node.KnownBanksFile;
 import meridian.node.NodeSettings;
-import meridian.node.ReplacedKeys;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
-import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.KnownBanks;
+import meridian.replica.restart.Plan;
 import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -58,16 +60,21 @@ final class Party {
         return FolderLock.acquire(allBanks().getFirst().folder());
     }
 
-    /// The banks whose governance key in this roster a node of this folder has seen replaced.
-    Set<String> banksWithReplacedKeys(Roster roster) throws IOException {
+    LaterKeys keysSince(Plan plan) throws IOException {
         Cluster cluster = dir.open();
-        var nodes = cluster.nodes().stream()
-                .map(entry -> NodeSettings.read(cluster.settingsOf(entry)))
-                .toList();
-        return roster.banks().stream()
-                .filter(bank -> nodes.stream().anyMatch(own -> ReplacedKeys.includes(own, bank.governanceKey())))
-                .map(Bank::name)
-                .collect(Collectors.toSet());
+        var known = new ArrayList<>(List.of(KnownBanks.NONE));
+        for (Entry own : cluster.nodes()) {
+            Path file = KnownBanksFile.fileOf(NodeSettings.read(cluster.settingsOf(own)));
+            try {
+                known.add(KnownBanksFile.read(file, cluster.genesis()));
+            } catch (MalformedException e) {
+                throw new CommandFailure(file + " is damaged: " + e.getMessage() + "; restore it, or delete it", e);
+            }
+        }
+        return new LaterKeys(
+                Collections.max(known, KnownBanks.OLDEST_FIRST).since(plan, founding()),
+                plan.banks().roster(),
+                founding().domain());
     }
 
     EpochChain founding() throws IOException {

@@ -14,6 +14,7 @@ import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.restart.RestartFiles.PlanFile;
 import meridian.node.NodeSettings;
+import meridian.node.RestartApprovals;
 import meridian.node.RestartMarks;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
@@ -41,9 +42,12 @@ record Promises(OwnBank bank) {
 
     /// @param banks those of its last vote, who can call that off
     private record Kept(Voter voter, @Nullable Roster banks) {
-        static Kept read(Reader in) {
+        static Kept read(Reader in, Hash ledger) {
             in.version(VERSION);
-            return new Kept(Voter.read(in), in.optional(Roster::read));
+            var kept = new Kept(Voter.read(in), in.optional(Roster::read));
+            MalformedException.require(
+                    Hash.read(in).equals(ledger), "it is of another ledger, as are the files 'restart*' beside it");
+            return kept;
         }
     }
 
@@ -77,19 +81,30 @@ record Promises(OwnBank bank) {
             throw new CommandFailure(bank.name() + " has already signed another restart of epoch " + order.epoch());
     }
 
-    Approval approve(Restart.Order order) throws IOException {
+    void keepApproval(Restart.Order order) throws IOException {
         DurableFiles.replace(approvalFile(order.epoch()), order.hash().encoded());
-        return bank.approve(order);
     }
 
-    CallOff.Refusal refuse(Plan plan, Ballot ballot) throws IOException {
+    /// The epochs whose restart it has approved, in ceremonies that are not known here to be over.
+    List<Long> approvedEpochs() {
+        long ceremony = voter().ceremony();
+        return approvals().epochs().filter(epoch -> epoch >= ceremony).toList();
+    }
+
+    /// @param isRevoked whether an approval of this plan by an earlier release no longer counts
+    CallOff.Refusal refuse(Plan plan, Ballot ballot, boolean isRevoked) throws IOException {
         try {
             MalformedException.require(
-                    RestartMarks.approvedIn(bank.folder()).noneMatch(epoch -> epoch >= ballot.ceremony()),
-                    "it has approved a restart, and cannot take that back");
+                    approvals()
+                            .epochs()
+                            .filter(epoch -> !isRevoked || epoch != plan.order().epoch())
+                            .noneMatch(epoch -> epoch >= ballot.ceremony()),
+                    "it has approved a restart, and cannot take that back. If that was under an earlier release and"
+                            + " the ledger has gone on, first run 'meridian bank rotate-key governance'");
+            if (isRevoked) requireNoOtherApproval(plan.order());
             Voter voter = voter().in(ballot.ceremony()).refuse(ballot.number());
             var callOff = new CallOff(voter.ceremony(), voter.refused());
-            Approval word = bank.approve(callOff);
+            Approval word = bank.approve(callOff, plan.banks().roster());
             word.check(callOff, plan.banks().roster(), bank.domain());
             keep(voter, kept().banks());
             return new CallOff.Refusal(callOff, word);
@@ -111,7 +126,7 @@ record Promises(OwnBank bank) {
     }
 
     /// The same for an approval by 1.0.0 or 2.0.0, if the bank gave one to this plan. Call it after [#callOff]. No
-    /// refuser has approved in that ceremony, and none will unless the plan is chosen in a later ballot.
+    /// refuser's key in force has approved in that ceremony, and none will unless a later ballot chooses the plan.
     boolean callOffEarlierRelease(Plan plan, EpochChain founding, List<CallOff.Refusal> refusals)
             throws IOException, InterruptedException {
         Path file = approvalFile(plan.order().epoch());
@@ -172,19 +187,29 @@ record Promises(OwnBank bank) {
     }
 
     private RestartMarks marksOf(Entry node) {
-        return new RestartMarks(NodeSettings.read(bank.cluster().settingsOf(node)));
+        return new RestartMarks(
+                NodeSettings.read(bank.cluster().settingsOf(node)),
+                bank.domain().ledger());
     }
 
     private Kept kept() {
         return Files.exists(votesFile())
-                ? PublicFiles.read(votesFile(), bytes -> Reader.decode(bytes, Kept::read))
+                ? PublicFiles.read(
+                        votesFile(),
+                        bytes -> Reader.decode(
+                                bytes, in -> Kept.read(in, bank.domain().ledger())))
                 : new Kept(Voter.fresh(0), null);
     }
 
     private void keep(Voter voter, @Nullable Roster banks) throws IOException {
         DurableFiles.replace(
                 votesFile(),
-                new Writer().version(VERSION).put(voter).optional(banks).toBytes());
+                new Writer()
+                        .version(VERSION)
+                        .put(voter)
+                        .optional(banks)
+                        .put(bank.domain().ledger())
+                        .toBytes());
     }
 
     private RestartFiles files() {
@@ -200,6 +225,10 @@ record Promises(OwnBank bank) {
     }
 
     private Path approvalFile(long epoch) {
-        return bank.folder().resolve(RestartMarks.APPROVED + epoch);
+        return approvals().fileOf(epoch);
+    }
+
+    private RestartApprovals approvals() {
+        return new RestartApprovals(bank.folder());
     }
 }

@@ -22,20 +22,25 @@ import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.consortium.OwnNodes;
 import meridian.cli.restart.RestartFiles.PlanFile;
+import meridian.cli.restart.RestartFiles.ReportFile;
 import meridian.client.store.EarlyFile;
 import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Plan;
+import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
 import meridian.replica.restart.Voter;
 import meridian.transport.process.DurableFiles;
@@ -51,8 +56,6 @@ import picocli.CommandLine.Parameters;
         description = "Bring the ledger back after more than f members are lost for good. Takes over two thirds of the"
                 + " banks that are not suspended.")
 public final class RestartCommand extends CommandGroup {
-    private static final int LOOKS_AFTER_A_START = 5;
-
     @Command(
             description =
                     "Step 1, every bank: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
@@ -91,9 +94,13 @@ public final class RestartCommand extends CommandGroup {
         Withdrawal.holdGateways(cluster, party.allBanks());
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);
+            Report.Signed report = Withdrawal.report(bank, otherGateways, seen);
+            var otherKeys = bank.approveWithEveryKey(report.report()).stream()
+                    .filter(each -> !each.signature().equals(report.signature()))
+                    .toList();
             PublicFiles.publish(
                     out.resolve(bank.name() + ".report.json"),
-                    Json.toBytes(party.files().toJson(Withdrawal.report(bank, otherGateways, seen))));
+                    Json.toBytes(party.files().toJson(new ReportFile(report, otherKeys))));
         }
     }
 
@@ -137,13 +144,19 @@ public final class RestartCommand extends CommandGroup {
             Terminal.note("The plan of ballot " + earlier.number() + " may be chosen, so this one repeats it");
             file = new PlanFile(locked.get().plan(), locked.get().approvals(), earlier.carriedTo(number));
         } else {
-            var signed = reports.stream().map(party.files()::readReport).toList();
+            var given = reports.stream().map(party.files()::readReportFile).toList();
+            SigningDomain domain = party.founding().domain();
             try (var node = party.stopBestNode()
                     .orElseThrow(
                             () -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
-                Plan plan = node.rehearse().plan(signed, Objects.requireNonNullElse(members, List.of()));
-                losses.review(plan);
-                file = new PlanFile(plan, List.of(), Votes.none(number));
+                var rehearsal = node.rehearse();
+                Roster roster = rehearsal.roster();
+                Plan plan = rehearsal.plan(
+                        given.stream().map(each -> each.under(roster, domain)).toList(),
+                        Objects.requireNonNullElse(members, List.of()));
+                losses.review(plan, party.keysSince(plan));
+                var countersignatures = given.stream().flatMap(each -> each.countersignatures(roster, domain));
+                file = new PlanFile(plan, List.of(), Votes.none(number, countersignatures.toList()));
             }
         }
         Terminal.note(summary(file.plan()));
@@ -173,7 +186,7 @@ public final class RestartCommand extends CommandGroup {
                 copies,
                 party.founding(),
                 new Rounds.Waivers(losses.accepted, membersGone),
-                party.banksWithReplacedKeys(copies.getFirst().plan().banks().roster()));
+                party.keysSince(copies.getFirst().plan()));
         List<OwnBank> banks = party.banks();
         try (var _ = party.lockPromises()) {
             Withdrawal.requireHeld(party.dir.open());
@@ -221,12 +234,21 @@ public final class RestartCommand extends CommandGroup {
                     plan.banks().roster(),
                     handovers);
             DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
+            DurableFiles.replace(
+                    cluster.dir().resolve(EpochsFile.RESTARTS),
+                    Json.toBytes(EpochsFile.toJson(
+                            cluster.genesis(), party.founding().extend(handovers), 1)));
         }
         try (var _ = party.lockPromises()) {
             for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
             Withdrawal.end(cluster, party.allBanks());
         }
         new Startup(cluster).startListening(cluster.localProcesses());
+        for (OwnBank bank : party.allBanks()) {
+            if (bank.hasReplacedKeyOf(plan.banks().roster()))
+                Terminal.note("A governance key that " + bank.name() + " had replaced is in force again: run"
+                        + " 'meridian bank rotate-key governance' as soon as the ledger runs");
+        }
         Terminal.out().println(summary(plan));
     }
 
@@ -237,15 +259,17 @@ public final class RestartCommand extends CommandGroup {
             @Mixin Party party,
             @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
             @Parameters(paramLabel = "PLAN") Path file)
-            throws IOException {
+            throws IOException, InterruptedException {
         PlanFile refused = party.files().readPlan(file);
         Ballot ballot = refused.plan().ballot(refused.votes().number(), party.founding());
         DurableFiles.createFolder(out);
         try (var _ = party.lockPromises()) {
             for (OwnBank bank : party.banks()) {
+                boolean isRevoked = new EarlierSignatures(party).isRevoked(bank, refused.plan());
                 PublicFiles.publish(
                         out.resolve(bank.name() + ".refusal.json"),
-                        Json.toBytes(party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot))));
+                        Json.toBytes(
+                                party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot, isRevoked))));
             }
         }
     }
@@ -277,28 +301,18 @@ public final class RestartCommand extends CommandGroup {
                     hadSigned |= promises.callOffEarlierRelease(
                             party.files().readPlan(signed).plan(), party.founding(), refusals);
             }
-            if (!seeProgress(cluster, hadSigned ? LOOKS_AFTER_A_START : 1)) {
-                String stalled = "no node here sees the ledger advance, so the ceremony may yet take place";
-                if (!hadSigned)
-                    throw new CommandFailure(stalled
-                            + "; see 'meridian status'. A bank that signed under an earlier release needs --signed");
-                Terminal.note("The plan is called off, but " + stalled + ". Sign another, or cancel again later");
-                return;
+            for (OwnBank bank : party.allBanks()) new EarlierSignatures(party).requireNoneOpen(bank);
+            try (var nodes = new OwnNodes(cluster)) {
+                if (!nodes.awaitProgress()) {
+                    throw new CommandFailure((hadSigned ? "the plan is called off, but " : "")
+                            + "no node here sees the ledger advance, so the gateways stay stopped: sign another plan,"
+                            + " or cancel again once 'meridian status' shows it running");
+                }
             }
             Withdrawal.end(cluster, party.allBanks());
         }
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.note("The ceremony is called off here");
-    }
-
-    private static boolean seeProgress(Cluster cluster, int looks) throws IOException, InterruptedException {
-        try (var nodes = new OwnNodes(cluster)) {
-            for (int look = 1; !nodes.seeProgress(); look++) {
-                if (look == looks) return false;
-                Thread.sleep(Duration.ofSeconds(2));
-            }
-            return true;
-        }
     }
 
     /// From the genesis to the new committee. Refuses unless the consortium has signed.

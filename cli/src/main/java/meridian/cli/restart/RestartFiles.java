@@ -5,12 +5,17 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.cli.PublicFiles;
 import meridian.cli.consortium.Approvals;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signature;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Claims;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.replica.restart.CallOff;
@@ -26,12 +31,36 @@ public final class RestartFiles {
     private static final String PLAN = "meridian-restart/";
     private static final int PLAN_VERSION = 3;
     private static final String REFUSAL = "meridian-restart-refusal/1";
+    private static final String OTHER_KEYS = "other_keys";
 
     /// A plan with the signatures that it has gathered.
     public record PlanFile(Plan plan, List<Approval> approvals, Votes votes) {
         /// In the first ballot, with no votes.
         public PlanFile(Plan plan, List<Approval> approvals) {
-            this(plan, approvals, Votes.none(1));
+            this(plan, approvals, Votes.none(1, List.of()));
+        }
+    }
+
+    /// @param otherKeys the same report under the bank's replaced keys, one of which the plan's roster may name
+    record ReportFile(Report.Signed signed, List<Approval> otherKeys) {
+        /// With the signature that this roster counts, if there is one.
+        Report.Signed under(Roster roster, SigningDomain domain) {
+            Bank bank = roster.bankNamed(signed.report().bank());
+            return otherKeys.stream()
+                    .map(Approval::signature)
+                    .filter(each -> bank != null && domain.verify(bank.governanceKey(), signed.report(), each))
+                    .map(each -> new Report.Signed(signed.report(), each))
+                    .findFirst()
+                    .orElse(signed);
+        }
+
+        /// All its other signatures, if the roster names a replaced key.
+        Stream<Approval> countersignatures(Roster roster, SigningDomain domain) {
+            Signature counted = under(roster, domain).signature();
+            if (counted.equals(signed.signature())) return Stream.empty();
+            var present = new Approval(signed.report().bank(), signed.signature());
+            return Stream.concat(Stream.of(present), otherKeys.stream())
+                    .filter(each -> !each.signature().equals(counted));
         }
     }
 
@@ -42,13 +71,19 @@ public final class RestartFiles {
     }
 
     public Report.Signed readReport(Path file) {
+        return readReportFile(file).signed();
+    }
+
+    ReportFile readReportFile(Path file) {
         return PublicFiles.read(file, bytes -> {
             JsonNode json = Json.parse(bytes);
             int version = versionOf(json, REPORT, Report.VERSION);
             ofThisLedger(json, REPORT + version);
             Report.Signed report = Reader.decode(Json.hex(json, "report"), Report.Signed::read);
-            Claims.requireSame(json, claimsOf(report).set("report", json.get("report")));
-            return report;
+            var read = new ReportFile(
+                    report, json.has(OTHER_KEYS) ? Approvals.fromJson(Json.child(json, OTHER_KEYS)) : List.of());
+            Claims.requireSame(json, claimsOf(read).set("report", json.get("report")));
+            return read;
         });
     }
 
@@ -60,7 +95,7 @@ public final class RestartFiles {
             var plan = new PlanFile(
                     Reader.decode(encoded, version == 1 ? Plan::readVersion1 : Plan::read),
                     Approvals.fromJson(json),
-                    version > 2 ? Votes.fromJson(json) : Votes.none(1));
+                    version > 2 ? Votes.fromJson(json) : Votes.none(1, List.of()));
             Claims.requireSame(json, claimsOf(plan, version).set("plan", json.get("plan")));
             return plan;
         });
@@ -86,15 +121,19 @@ public final class RestartFiles {
     }
 
     public ObjectNode toJson(Report.Signed signed) {
-        return claimsOf(signed).put("report", new Bytes(signed.encoded()).toString());
+        return toJson(new ReportFile(signed, List.of()));
+    }
+
+    ObjectNode toJson(ReportFile file) {
+        return claimsOf(file).put("report", new Bytes(file.signed().encoded()).toString());
     }
 
     public ObjectNode toJson(PlanFile file) {
         return claimsOf(file, PLAN_VERSION).put("plan", new Bytes(file.plan().encoded()).toString());
     }
 
-    private ObjectNode claimsOf(Report.Signed signed) {
-        Report report = signed.report();
+    private ObjectNode claimsOf(ReportFile file) {
+        Report report = file.signed().report();
         var json = headed(REPORT + report.version())
                 .put("bank", report.bank())
                 .put("certified_height", report.certifiedHeight())
@@ -104,6 +143,7 @@ public final class RestartFiles {
         report.highestSeen().ifPresent(seen -> json.put("highest_seen", seen));
         var offers = json.putArray("offers");
         report.offers().forEach(offer -> offers.add(offer.node()));
+        if (!file.otherKeys().isEmpty()) Approvals.addTo(json.putObject(OTHER_KEYS), file.otherKeys());
         return json;
     }
 

@@ -1,6 +1,7 @@
 package meridian.cli.restart;
 
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,7 +43,8 @@ final class Rounds {
     private final Roster roster;
     private final Ballot ballot;
     private final Waivers waivers;
-    private final Set<String> robbed;
+    private final LaterKeys later;
+    private final Set<Approval> countersignatures = new LinkedHashSet<>();
     private final long carried;
     private final List<Approval> carriedBy;
     private List<Approval> accepted;
@@ -50,12 +52,12 @@ final class Rounds {
     private List<Approval> approvals;
 
     /// @param copies the first says which ballot it is. Its plan must have passed [Plan#check]
-    /// @param robbed the banks whose keys in the plan's roster are known to be replaced, and so count for nothing
-    Rounds(List<PlanFile> copies, EpochChain founding, Waivers waivers, Set<String> robbed) {
+    Rounds(List<PlanFile> copies, EpochChain founding, Waivers waivers, LaterKeys later) {
         Votes first = copies.getFirst().votes();
         SigningDomain domain = founding.domain();
         this.waivers = waivers;
-        this.robbed = robbed;
+        this.later = later;
+        copies.forEach(copy -> countersignatures.addAll(copy.votes().countersignatures()));
         plan = copies.getFirst().plan();
         roster = plan.banks().roster();
         ballot = plan.ballot(first.number(), founding);
@@ -63,10 +65,10 @@ final class Rounds {
         confirmed = pooled(copies, copy -> copy.votes().confirmed(), ballot.confirmation(), domain);
         approvals = pooled(copies, PlanFile::approvals, plan.order(), domain);
         carried = first.carried();
-        carriedBy = trusted(first.carriedBy().stream());
+        carriedBy = trusted(first.carriedBy().stream(), ballot.numbered(carried).acceptance());
         for (Report.Signed signed : plan.reports()) {
             String bank = signed.report().bank();
-            if (robbed.contains(bank))
+            if (!later.trusts(bank, signed.report(), countersignatures))
                 throw new CommandFailure("the report of " + bank + " is signed with a key that has been replaced");
         }
         if (carried != 0) Approval.requireConsortium(ballot.numbered(carried).acceptance(), carriedBy, roster, domain);
@@ -74,11 +76,14 @@ final class Rounds {
 
     private List<Approval> pooled(
             List<PlanFile> copies, Function<PlanFile, List<Approval>> part, Signable subject, SigningDomain domain) {
-        return Approvals.valid(trusted(copies.stream().map(part).flatMap(List::stream)), subject, roster, domain);
+        return Approvals.valid(
+                trusted(copies.stream().map(part).flatMap(List::stream), subject), subject, roster, domain);
     }
 
-    private List<Approval> trusted(Stream<Approval> all) {
-        return all.filter(each -> !robbed.contains(each.bank())).distinct().toList();
+    private List<Approval> trusted(Stream<Approval> all, Signable subject) {
+        return all.distinct()
+                .filter(each -> later.trusts(each.bank(), subject, countersignatures))
+                .toList();
     }
 
     Plan plan() {
@@ -90,7 +95,10 @@ final class Rounds {
     }
 
     PlanFile file() {
-        return new PlanFile(plan, approvals, new Votes(ballot.number(), accepted, confirmed, carried, carriedBy));
+        return new PlanFile(
+                plan,
+                approvals,
+                new Votes(ballot.number(), accepted, confirmed, carried, carriedBy, List.copyOf(countersignatures)));
     }
 
     /// Whether the consortium has accepted the plan, here or earlier. Banks may then be locked on it.
@@ -121,11 +129,14 @@ final class Rounds {
         var promises = new Promises(bank);
         Voter voter = after(step, bank);
         promises.keep(voter, ballot, file());
-        if (step == Step.APPROVE) approvals = with(approvals, promises.approve(plan.order()));
+        if (step == Step.APPROVE) {
+            promises.keepApproval(plan.order());
+            approvals = with(approvals, bank, plan.order());
+        }
         // A bank that is past this ballot may approve what was chosen in it, but not vote.
         if (!ballot.equals(voter.last()) || voter.refused() >= ballot.number()) return;
-        accepted = with(accepted, bank.approve(ballot.acceptance()));
-        if (step != Step.ACCEPT) confirmed = with(confirmed, bank.approve(ballot.confirmation()));
+        accepted = with(accepted, bank, ballot.acceptance());
+        if (step != Step.ACCEPT) confirmed = with(confirmed, bank, ballot.confirmation());
     }
 
     private Step nextStep() {
@@ -186,7 +197,12 @@ final class Rounds {
         return accepted.size() + confirmed.size() + approvals.size();
     }
 
-    private static List<Approval> with(List<Approval> round, Approval own) {
+    private List<Approval> with(List<Approval> round, OwnBank bank, Signable subject) {
+        Approval own = bank.approve(subject, roster);
+        if (bank.hasReplacedKeyOf(roster)) {
+            countersignatures.addAll(bank.approveWithEveryKey(subject));
+            countersignatures.remove(own);
+        }
         return Approvals.merged(Stream.concat(round.stream(), Stream.of(own)));
     }
 }

@@ -6,6 +6,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.consortium.OwnBank;
 import meridian.protocol.act.Act;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
@@ -20,12 +21,13 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
         Plan plan = rounds.plan();
         for (OwnBank bank : banks) {
             Report.Signed own = Withdrawal.reportOf(bank);
-            if (plan.reports().stream().anyMatch(report -> report.signature().equals(own.signature()))) continue;
+            Signature given = bank.approve(own.report(), plan.banks().roster()).signature();
+            if (plan.reports().stream().anyMatch(report -> report.signature().equals(given))) continue;
             // Others may be locked on a plan that was accepted, and need this bank to finish it.
             if (!rounds.wasAccepted()) throw new CommandFailure("the plan leaves out the report of " + bank.name());
             losses.requireProved(own.report(), plan);
         }
-        losses.review(plan);
+        losses.review(plan, party.keysSince(plan));
         for (OwnBank bank : banks) losses.requireReached(bank, plan);
         try (var stopped = new StoppedNodes(party.dir.open())) {
             StoppedNode best = party.stopBestNode().map(stopped::hold).orElse(null);

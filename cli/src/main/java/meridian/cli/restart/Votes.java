@@ -12,15 +12,24 @@ import tools.jackson.databind.node.ObjectNode;
 /// The first two rounds of one ballot, as a plan's file has them. None is known to be valid.
 ///
 /// @param carried an earlier ballot in which `carriedBy` accepted the same plan, or 0
+/// @param countersignatures of banks that have replaced the roster's key: their reports and votes under later keys
 public record Votes(
-        long number, List<Approval> accepted, List<Approval> confirmed, long carried, List<Approval> carriedBy) {
-    static Votes none(long number) {
-        return new Votes(number, List.of(), List.of(), 0, List.of());
+        long number,
+        List<Approval> accepted,
+        List<Approval> confirmed,
+        long carried,
+        List<Approval> carriedBy,
+        List<Approval> countersignatures) {
+    private static final String COUNTERSIGNED = "countersigned";
+    private static final int MOST_COUNTERSIGNATURES = 1 << 16;
+
+    static Votes none(long number, List<Approval> countersignatures) {
+        return new Votes(number, List.of(), List.of(), 0, List.of(), countersignatures);
     }
 
     /// A new ballot for a plan that the consortium has accepted in this one.
     Votes carriedTo(long later) {
-        return new Votes(later, List.of(), List.of(), number, accepted);
+        return new Votes(later, List.of(), List.of(), number, accepted, countersignatures);
     }
 
     /// Ballots count up from 1. The bound leaves room above any that a liar may propose.
@@ -39,7 +48,10 @@ public record Votes(
                 Approvals.fromJson(Json.child(file, "accepted")),
                 Approvals.fromJson(Json.child(file, "confirmed")),
                 carried,
-                Approvals.fromJson(earlier));
+                Approvals.fromJson(earlier),
+                file.has(COUNTERSIGNED)
+                        ? Approvals.fromJson(Json.child(file, COUNTERSIGNED), MOST_COUNTERSIGNATURES)
+                        : List.of());
     }
 
     void addTo(ObjectNode file) {
@@ -47,5 +59,6 @@ public record Votes(
         Approvals.addTo(file.putObject("carried_from").put("ballot", carried), carriedBy);
         Approvals.addTo(file.putObject("accepted"), accepted);
         Approvals.addTo(file.putObject("confirmed"), confirmed);
+        if (!countersignatures.isEmpty()) Approvals.addTo(file.putObject(COUNTERSIGNED), countersignatures);
     }
 }

@@ -18,6 +18,7 @@ import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnBank;
 import meridian.client.store.EarlyFile;
+import meridian.node.RestartApprovals;
 import meridian.protocol.act.Act;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.json.Json;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class Withdrawal {
     private static final String SEEN = "restart.seen";
     private static final String SALVAGED = "restart.salvaged";
-    private static final String REPORT = "restart.report";
+    private static final String REPORT = RestartApprovals.REPORT;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private Withdrawal() {}
@@ -113,13 +114,10 @@ final class Withdrawal {
                 node.name(), key != null && isOffered ? key : node.replica().replaceVotingKey());
     }
 
-    /// Whether the ledger has gone on since the report. Fetching the last blocks from other nodes does not count.
     private static boolean isOutrun(Report report, List<StoppedNode> nodes) throws IOException {
         for (StoppedNode node : nodes) {
             Certificate<Commit> newest = node.replica().newestCertificate();
-            if (newest != null
-                    && newest.statement().height() > report.height()
-                    && newest.statement().timeMillis() > report.timeMillis()) return true;
+            if (newest != null && report.isOutrunBy(newest.statement())) return true;
         }
         return false;
     }

@@ -10,6 +10,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class EpochsFile {
     public static final String FORMAT = "meridian-epochs/1";
 
+    /// The name of one that a restart ceremony leaves beside the genesis, so that no voided proof passes there.
+    public static final String RESTARTS = "restarts.json";
+
     private EpochsFile() {}
 
     /// The file for a verifier that has checked `knownEpoch`. With 1, it is whole.

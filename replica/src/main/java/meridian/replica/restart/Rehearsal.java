@@ -66,6 +66,11 @@ public final class Rehearsal {
         return List.copyOf(played);
     }
 
+    /// As the node's own blocks leave it.
+    public Roster roster() {
+        return base.roster();
+    }
+
     private long height() {
         return base.commit().height();
     }

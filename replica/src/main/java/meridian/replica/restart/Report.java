@@ -137,7 +137,12 @@ public record Report(
         return tail.isEmpty() ? certifiedHeight() : tail.getLast().height();
     }
 
-    /// The same, without the blocks of epochs before this one, which either are void or lie below their epoch's
+    /// Whether this result shows that the ledger has gone on since. Fetching its last blocks does not count.
+    public boolean isOutrunBy(Commit result) {
+        return result.height() > height() && result.timeMillis() > timeMillis;
+    }
+
+    /// Its height without the blocks of epochs before this one, which either are void or lie below their epoch's
     /// end.
     long heightSince(long epoch) {
         return tail.stream()

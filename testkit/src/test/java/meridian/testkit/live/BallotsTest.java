@@ -7,11 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import meridian.cli.Main;
 import meridian.cli.consortium.OwnNodes;
-import meridian.cli.restart.RestartFiles;
 import meridian.protocol.committee.Member;
-import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// Four banks, of which two have lost their volumes, always find a way to one restart. None voids a certificate.
 class BallotsTest extends CeremonySandbox {
-    private static final List<String> BANKS = List.of("B01", "B02", "B03", "B04");
     private static final List<String> LOST = List.of("core-3", "core-4");
     private static final List<String> REVERSED = List.of("core-4", "core-3", "core-2", "core-1");
 
@@ -136,16 +132,11 @@ class BallotsTest extends CeremonySandbox {
     void aSignatureOfAnEarlierReleaseCanBeCalledOff() throws Exception {
         report();
         run(plan(first));
-        Path signature = dir.resolve("banks/B01/restart-of-epoch-1");
-        var order = new RestartFiles(cluster().genesis().hash())
-                .readPlan(first)
-                .plan()
-                .order();
-        DurableFiles.replace(signature, order.hash().encoded());
+        signUnderAnEarlierRelease(first, "B01");
         run("restart refuse " + first + " --out " + root + as("B02", "B03", "B04"));
         String cancel = "restart cancel --signed " + first;
         fails("2 banks have refused", cancel + files(BANKS.subList(1, 3), "refusal"));
-        run(cancel + files(BANKS.subList(1, 4), "refusal"));
+        fails("is called off, but no node here sees", cancel + files(BANKS.subList(1, 4), "refusal"));
 
         run(plan(second) + " --member " + String.join(" --member ", REVERSED));
         run("restart sign " + second);
@@ -186,59 +177,9 @@ class BallotsTest extends CeremonySandbox {
         awaitPayment();
     }
 
-    /// Every data folder goes back to before the change, and a thief reports with the old key.
-    @Test
-    void aBankThatHasLostItsDataRefusesAReportUnderAKeyThatItSawReplaced() throws Exception {
-        Path key = dir.resolve("banks/B04/governance.key");
-        byte[] stolen = Files.readAllBytes(key);
-        loseTheNewKeysBlocks(List.of("B04"));
-        Files.write(key, stolen);
-
-        report();
-        run(plan(first));
-        fails("the report of B04 is signed with a key that has been replaced", "restart sign " + first);
-    }
-
-    @Test
-    @KnownBug("the banks cannot plan")
-    void banksRestartWithTheKeysThatTheyHoldThoughNoCopyOfTheLedgerHasThem() throws Exception {
-        loseTheNewKeysBlocks(List.of("B03", "B04"));
-
-        String reporting = "restart report --highest-seen 0 --out " + root + " --dir " + dir;
-        assertEquals(0, Main.run(reporting.split(" ", -1)), "the banks cannot plan");
-        assertEquals(0, Main.run((plan(first) + " --dir " + dir).split(" ", -1)), "the banks cannot plan");
-    }
-
-    /// These banks replace their governance keys, and only a copy of core-1 from before is left.
-    private void loseTheNewKeysBlocks(List<String> banks) throws IOException {
-        for (String node : LOST) Files.move(root.resolve(node), dataOf(node));
-        DurableFiles.copy(dataOf("core-1"), root.resolve("before"));
-        run("up");
-        for (String bank : banks) run("bank rotate-key governance --bank " + bank);
-        run("down");
-        for (String node : REVERSED) DurableFiles.deleteTree(dataOf(node));
-        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
-        Files.move(root.resolve("before"), dataOf("core-1"));
-    }
-
-    private void report() {
-        run("restart report --highest-seen 0 --out " + root);
-    }
-
-    private String plan(Path file) {
-        return "restart plan --out " + file + files(BANKS, "report");
-    }
-
     private void swapVolume(String node) throws IOException {
         Files.move(dataOf(node), root.resolve("moving"));
         Files.move(root.resolve(node), dataOf(node));
         Files.move(root.resolve("moving"), root.resolve(node));
-    }
-
-    private long nodesThatStayOut() throws IOException, InterruptedException {
-        String status = Launcher.run("status", "--json", "--dir", dir).out();
-        return REVERSED.stream()
-                .filter(node -> status.contains(node + " stays out"))
-                .count();
     }
 }

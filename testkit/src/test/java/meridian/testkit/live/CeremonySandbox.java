@@ -11,11 +11,15 @@ import java.util.stream.Collectors;
 import meridian.cli.Main;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.Processes;
+import meridian.cli.restart.RestartFiles;
 import meridian.testkit.TestPorts;
+import meridian.transport.process.DurableFiles;
 import org.junit.jupiter.api.AfterEach;
 
 /// Real processes in one folder, whose banks take the steps of a restart ceremony one by one. There are four seats.
 abstract class CeremonySandbox {
+    static final List<String> BANKS = List.of("B01", "B02", "B03", "B04");
+
     final Path root;
     final Path dir;
 
@@ -32,6 +36,33 @@ abstract class CeremonySandbox {
     void found(int banks) {
         run("up --banks " + banks + " --cores 4 --standbys " + (banks - 4)
                 + " --watchers 0 --gateways 1 --accounts 100 --base-port " + TestPorts.freeBase());
+    }
+
+    void report() {
+        run("restart report --highest-seen 0 --out " + root);
+    }
+
+    /// From the reports of the first four banks.
+    String plan(Path file) {
+        return "restart plan --out " + file + files(BANKS, "report");
+    }
+
+    /// Release 2.0.0 left only a file in the bank's folder.
+    void signUnderAnEarlierRelease(Path file, String bank) throws IOException {
+        var order = new RestartFiles(cluster().genesis().hash())
+                .readPlan(file)
+                .plan()
+                .order();
+        DurableFiles.replace(
+                dir.resolve("banks", bank, "restart-of-epoch-" + order.epoch()),
+                order.hash().encoded());
+    }
+
+    long nodesThatStayOut() throws IOException, InterruptedException {
+        String status = Launcher.run("status", "--json", "--dir", dir).out();
+        return cluster().nodes().stream()
+                .filter(node -> status.contains(node.name() + " stays out"))
+                .count();
     }
 
     void awaitPayment() throws Exception {

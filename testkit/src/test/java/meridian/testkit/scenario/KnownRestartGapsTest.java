@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.util.List;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.wire.MalformedException;
-import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Plan;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Host;
@@ -53,23 +52,5 @@ class KnownRestartGapsTest extends SevenBanks {
                 MalformedException.class,
                 () -> honest.whileStopped(stopped -> confirmed(stopped, stale)),
                 "a replaced key reports");
-    }
-
-    /// A signer follows the ledger no further, so it knows only the keys of the plan's roster.
-    @Test
-    @KnownBug("is not its governance key's signature")
-    void banksThatHaveSinceReplacedTheirKeysCanCallOffAPlan() {
-        consortium.runFor(ofSeconds(1));
-        Plan plan = plan(liar, reportsOfCopies().stream().map(this::signed).toList());
-        present.forEach(Host::start);
-        consortium.runFor(ofSeconds(3));
-        consortium.awaitService();
-        consortium.members().forEach(node -> replaceGovernanceKey(bankOf(node)));
-
-        var callOff = new CallOff(1, 1);
-        var refusals = consortium.members().stream()
-                .map(node -> new CallOff.Refusal(callOff, approval(callOff, bankOf(node))))
-                .toList();
-        CallOff.requireFinal(plan.ballot(1, founding), refusals, plan.banks().roster(), consortium.domain());
     }
 }

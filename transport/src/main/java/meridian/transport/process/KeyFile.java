@@ -1,7 +1,13 @@
 package meridian.transport.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
@@ -12,6 +18,7 @@ import meridian.protocol.wire.MalformedException;
 /// Further lines are for secrets that must travel with the key.
 public final class KeyFile {
     private static final String PREFIX = "meridian-key/1 ";
+    private static final int MOST_INHERITED = 64;
 
     private KeyFile() {}
 
@@ -29,7 +36,29 @@ public final class KeyFile {
     }
 
     public static Signer read(Path file) {
-        String line = SecretFiles.read(file).lines().findFirst().orElse("");
+        return parse(SecretFiles.read(file).lines().findFirst().orElse(""), file);
+    }
+
+    /// The key, and then those of its further lines: see [#inherit].
+    public static List<Signer> readAll(Path file) {
+        var earlier = keyLines(file).skip(1).map(line -> parse(line, file));
+        return Stream.concat(Stream.of(read(file)), earlier).toList();
+    }
+
+    /// Adds the newest keys of the file that this one will replace, as further lines. It can be run again.
+    public static void inherit(Path file, Path replaced) throws IOException {
+        String lines = Stream.concat(keyLines(file), keyLines(replaced))
+                .distinct()
+                .limit(1 + MOST_INHERITED)
+                .collect(Collectors.joining("\n", "", "\n"));
+        DurableFiles.replace(file, lines.getBytes(UTF_8), SecretFiles.ownerOnly());
+    }
+
+    private static Stream<String> keyLines(Path file) {
+        return SecretFiles.read(file).lines().filter(line -> line.startsWith(PREFIX));
+    }
+
+    private static Signer parse(String line, Path file) {
         try {
             MalformedException.require(line.startsWith(PREFIX), "it does not begin with " + PREFIX.strip());
             String seed = line.substring(PREFIX.length());

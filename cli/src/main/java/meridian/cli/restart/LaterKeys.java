@@ -1,0 +1,30 @@
+package meridian.cli.restart;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Roster;
+
+/// The governance keys that this folder's nodes have seen come into force since a plan's roster.
+record LaterKeys(Map<String, PublicKey> byBank, Roster roster, SigningDomain domain) {
+    /// The banks that the roster lacks.
+    List<String> admitted() {
+        return byBank.keySet().stream()
+                .filter(bank -> roster.bankNamed(bank) == null)
+                .sorted()
+                .toList();
+    }
+
+    /// Whether a signature under the roster's key is the bank's own. A replaced key may be a thief's, so the key that
+    /// took its place must have signed the same.
+    boolean trusts(String bank, Signable subject, Collection<Approval> countersignatures) {
+        PublicKey later = byBank.get(bank);
+        return later == null
+                || countersignatures.stream()
+                        .anyMatch(each -> each.bank().equals(bank) && domain.verify(later, subject, each.signature()));
+    }
+}
