@@ -167,6 +167,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private void read(Peer.Node carrier, ClientMessage.Relay relay) {
         Roster roster = rosters.current();
+        if (!rosters.isProven() && Letter.seemsFromWriter(relay)) spare.cannotReadYet();
         if (!tenure.isLive() || !rosters.isProven() || !roster.hasBank(environment.bank())) return;
         Letter letter = Letter.open(relay, certificates.epochs().domain(), roster.bank(environment.bank()));
         if (letter == null || letter.restartHeight() != certificates.restartHeight()) return;

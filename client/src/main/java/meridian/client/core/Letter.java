@@ -62,6 +62,15 @@ record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.
         return new ClientMessage.Relay(kind == Kind.PROBE ? serial : 0, new Bytes(out.toBytes()));
     }
 
+    /// What it says of itself, unchecked.
+    static boolean seemsFromWriter(ClientMessage.Relay relay) {
+        try {
+            return new Reader(relay.letter().array()).oneOf(Kind.values()).isFromWriter();
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
     /// Null unless one of the bank's payment keys signed it.
     static @Nullable Letter open(ClientMessage.Relay relay, SigningDomain domain, Bank bank) {
         try {

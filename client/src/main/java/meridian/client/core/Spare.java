@@ -167,6 +167,11 @@ final class Spare {
         if (letter.line() == lineNumber) forwards.receive(letter.frame());
     }
 
+    /// A reply may have come, which takes a proven roster to check. So the silence is not the writer's.
+    void cannotReadYet() {
+        failover.forget();
+    }
+
     /// A restart ceremony has been heard of, which ends every writer's life.
     void restarted() {
         turnTo(null);

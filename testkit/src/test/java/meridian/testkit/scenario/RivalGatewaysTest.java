@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
@@ -48,6 +50,25 @@ class RivalGatewaysTest {
         consortium.runFor(ofSeconds(2));
 
         assertEquals(before + 1, takeovers());
+    }
+
+    /// It cannot check the writer's letters until it has a proven roster.
+    @Test
+    void aGatewayThatStartsDeposesNoWriterWhoseRepliesItCannotReadYet() {
+        SimGateway starting = gateways.getLast();
+        consortium.runFor(ofSeconds(2));
+        int before = takeovers();
+        var slow = consortium.network().hold(sent -> sent.isTo(starting)
+                && sent.message() instanceof ClientMessage.Reply reply
+                && reply.finding() instanceof Finding.Members);
+
+        starting.restart();
+        Payment payment = payAt(starting);
+        consortium.runFor(ofSeconds(1));
+        slow.end();
+        consortium.awaitCertificate(payment);
+
+        assertEquals(before, takeovers());
     }
 
     private Payment payAt(SimGateway gateway) {
