@@ -29,6 +29,9 @@ against the certificate that it holds. The file is `meridian-balance/2`, which b
 
 **Cost.** A second form of the balance's file, which older verifiers refuse. It comes only where the answer was 503. `BalanceProof.anchor()` is null for it, and `commit()` serves both.
 
-**Left.** A model-run test found that only the writer can do this, since a spare holds no early certificate, and that members which restart in the outage no longer have the state. `OwnFloorTest` has the first as a known failure.
+**At a spare.** A model-run test found that only the writer could do this, since a spare held no early certificate. The writer now sends each late one down its lines, and the spare checks it and keeps it like its own.
+`OwnFloorTest` failed before. That costs nothing while COMMITs come within a second.
+
+**Left.** A spare gets no certificate from a writer that dies in that second, and members which restart in the outage no longer have the state.
 Also the feed, receipts and the ledger's facts at that height, which are 503 until the quorum is back. A member serves the feed from its block log, which takes only certified blocks. This could be built, and was not attempted.
 A large block may have no root of the accounts, and then no state at that height can be proved, whatever its certificate. For the feed, `OwnFloorTest` has a known failure.

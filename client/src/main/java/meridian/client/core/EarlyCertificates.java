@@ -95,7 +95,7 @@ final class EarlyCertificates {
     /// While the store is full or slow, callers are left to the COMMIT certificate.
     void keep(Certificate<Outcome> certificate, BatchProof proof, Runnable answer) {
         Held held = byHeight.get(certificate.statement().height());
-        if (held == null) held = store(certificate);
+        if (held == null) held = store(certificate, loop.nanoTime());
         if (held == null || !held.commit().equals(certificate.statement().commit()) || held.proofs.contains(proof))
             return;
         held.proofs.add(proof);
@@ -103,10 +103,22 @@ final class EarlyCertificates {
         else held.unsynced.add(answer);
     }
 
-    private @Nullable Held store(Certificate<Outcome> certificate) {
+    /// Takes one that the bank's writer has found late.
+    void adopt(Certificate<Outcome> certificate) {
+        Commit commit = certificate.statement().commit();
+        Committee committee = certificates.epochs().current();
+        boolean isNews = commit.height() > certificates.height() && !holds(commit.height());
+        if (isNews
+                && commit.epoch() == committee.epoch()
+                && commit.height() >= committee.firstHeight()
+                && certificate.isValid(certificates.epochs().domain(), committee))
+            store(certificate, loop.nanoTime() - LATE_NANOS);
+    }
+
+    private @Nullable Held store(Certificate<Outcome> certificate, long sinceNanos) {
         var synced = store.add(certificate);
         if (synced == null) return null;
-        Held held = hold(certificate, loop.nanoTime());
+        Held held = hold(certificate, sinceNanos);
         var answers = new ArrayList<Runnable>(2);
         held.unsynced = answers;
         var _ = synced.whenComplete((_, failure) -> loop.post(() -> {

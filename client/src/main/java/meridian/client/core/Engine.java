@@ -87,7 +87,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         wishes = tenure.writes().callers().wishes();
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
-        spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, this::readHead);
+        spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         guests = new Guests(environment, tenure, fitness, reads);
         balances = new Balances(loop, certificates, early, floor, queries);
@@ -400,6 +400,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         if (tenure.opening() != null && certificates.ageNanos() > QUIET_NANOS)
             environment.network().broadcast(nodes.members(), new ClientMessage.Poll(0));
         early.present();
+        guests.share(early.lateFrom(certificates.height() + 1));
         restartWatch.poll();
         spare.poll();
         rosters.poll();

@@ -12,6 +12,8 @@ import meridian.client.Lookup;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.operation.Kind;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -38,7 +40,8 @@ sealed interface Errand extends Writable {
             .with(
                     8,
                     Used.class,
-                    in -> new Used(in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Gateway.MAX_SUBMISSION)))));
+                    in -> new Used(in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Gateway.MAX_SUBMISSION)))))
+ .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)));
 
     /// The asker's, which the answer repeats.
     long number();
@@ -157,6 +160,15 @@ sealed interface Errand extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(number).bytes(positions.toByteArray());
+        }
+    }
+
+    /// From the writer, with no answer: an early certificate that no COMMIT certificate has followed in time. The
+    /// spare may have passed on an answer from it, and must be able to prove a balance at that height.
+    record Late(long number, Certificate<Outcome> certificate) implements Errand {
+        @Override
+        public void write(Writer out) {
+            out.u64(number).put(certificate);
         }
     }
 

@@ -33,6 +33,7 @@ final class Forwards {
     private final Loop loop;
     private final Floor floor;
     private final Callers callers;
+    private final EarlyCertificates early;
     private final SequencedSet<Submission> unsent = new LinkedHashSet<>();
     private final Map<Long, Sent> sent = new HashMap<>();
     private final Set<Submission> onTheLine = new HashSet<>();
@@ -41,7 +42,8 @@ final class Forwards {
     private @Nullable Line line;
     private long nextNumber;
 
-    Forwards(Loop loop, Floor floor, Callers callers) {
+    Forwards(Loop loop, Floor floor, Callers callers, EarlyCertificates early) {
+        this.early = early;
         this.loop = loop;
         this.floor = floor;
         this.callers = callers;
@@ -108,6 +110,7 @@ final class Forwards {
                 case Errand.AskShown(long number, var places) ->
                     current.send(Errand.encode(
                             new Errand.WereShown(number, callers.shown().among(places))));
+                case Errand.Late late -> early.adopt(late.certificate());
                 case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
             }
         }

@@ -14,6 +14,8 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.port.Loop;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /// The writer's ends of the lines from its bank's other gateways. Their calls are treated like its own callers', but
@@ -105,6 +107,11 @@ final class Guests {
         return shown;
     }
 
+    /// Gives each spare those of these early certificates that it has not had. The highest is first.
+    void share(List<Certificate<Outcome>> late) {
+        for (Guest guest : bySpare.values()) late.reversed().forEach(guest::share);
+    }
+
     void lifeEnded() {
         List.copyOf(bySpare.values()).forEach(Guest::close);
     }
@@ -122,6 +129,7 @@ final class Guests {
         Peer.Node route;
         long serial;
         long probed;
+        long sharedHeight;
         long heardNanos = loop.nanoTime();
         ClientMessage.@Nullable Relay reply;
         boolean isClosed;
@@ -172,7 +180,7 @@ final class Guests {
                             .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
                 }
                 case Errand.WereShown(long question, var positions) -> shown(question, positions);
-                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _ -> {}
+                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _, Errand.Late _ -> {}
             }
         }
 
@@ -186,6 +194,12 @@ final class Guests {
             if (line.hasRoom() && places.size() <= Gateway.MAX_SUBMISSION)
                 answer(new Errand.AskShown(question, places));
             return positions;
+        }
+
+        void share(Certificate<Outcome> late) {
+            if (late.statement().height() <= sharedHeight || !line.hasRoom()) return;
+            sharedHeight = late.statement().height();
+            answer(new Errand.Late(0, late));
         }
 
         private void shown(long question, BitSet positions) {

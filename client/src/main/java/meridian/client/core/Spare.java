@@ -77,6 +77,7 @@ final class Spare {
             Floor floor,
             Fitness fitness,
             Tenure tenure,
+            EarlyCertificates early,
             Runnable readHead) {
         this.environment = environment;
         this.loop = environment.loop();
@@ -86,7 +87,7 @@ final class Spare {
         this.fitness = fitness;
         this.tenure = tenure;
         this.readHead = readHead;
-        forwards = new Forwards(loop, floor, tenure.writes().callers());
+        forwards = new Forwards(loop, floor, tenure.writes().callers(), early);
         nextProbeNanos = loop.nanoTime();
         unstalledNanos = heardNanos = loop.nanoTime() - OVERDUE_NANOS;
     }

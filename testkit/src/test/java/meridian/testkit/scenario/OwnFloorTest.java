@@ -109,7 +109,6 @@ class OwnFloorTest {
     }
 
     @Test
-    @KnownBug("nothing was proven")
     void aSpareProvesABalanceAtAnEarlyAnswersHeightWithoutAQuorum() {
         requireProven(spare.balance(alice.id(), answerEarlyAndLoseTheCommits(), true));
     }
