@@ -46,7 +46,7 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
                         gateways.subList(i + 1, gateways.size()),
                         () -> http.open(gateway, ClusterHttp.request(gateway, path, LONGEST))
                                 .body());
-            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | Silent e) {
+            } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | ClusterHttp.Denied | Silent e) {
                 if (isLast) throw e;
                 continue;
             }

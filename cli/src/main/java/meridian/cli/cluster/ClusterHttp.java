@@ -129,6 +129,7 @@ public final class ClusterHttp implements AutoCloseable {
     private static CommandFailure failure(Entry target, int status, byte[] body) {
         String cause = target + " answered " + status + reasonIn(body);
         if (status == 404) return new Absent(cause, errorIn(body));
+        if (status == 401 || status == 403) return new Denied(cause);
         return status == 202 || status == 408 || status == 429 || status >= 500
                 ? new NotNow(cause)
                 : new CommandFailure(cause);
@@ -192,6 +193,13 @@ public final class ClusterHttp implements AutoCloseable {
         /// The server's code, such as `unknown_id`, or empty.
         public String error() {
             return error;
+        }
+    }
+
+    /// The process does not take this token, which another of the bank's may.
+    public static final class Denied extends CommandFailure {
+        Denied(String cause) {
+            super(cause);
         }
     }
 

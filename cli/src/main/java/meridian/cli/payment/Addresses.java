@@ -1,5 +1,6 @@
 package meridian.cli.payment;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import java.net.ConnectException;
@@ -10,7 +11,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +44,13 @@ final class Addresses {
                 gateways.stream().mapToLong(_ -> System.nanoTime()).toArray());
     }
 
-    /// Returns the first value that `serves`, or else the first at all. With none, it throws a failure: if there
+    /// Returns the first value that `serves`, or else the first of those that say most. With none, it throws a failure:
+    /// if there
     /// is one, that of an attempt which may have had its effect.
     ///
-    /// @param didNothing whether a value shows that its attempt had no effect
-    <T> Result<T> call(Call<T> call, Predicate<T> serves, Predicate<T> didNothing) throws InterruptedException {
+    /// @param addsNothing whether the second value shows that its attempt had no effect which the first leaves out
+    <T> Result<T> call(Call<T> call, Predicate<T> serves, ToLongFunction<T> says, BiPredicate<T, T> addsNothing)
+            throws InterruptedException {
         if (gateways.size() == 1) return new Result<>(call.at(gateways.getFirst()), false);
         BlockingQueue<Ending<T>> coming = new LinkedBlockingQueue<>();
         var attempts = new ArrayList<Thread>();
@@ -61,19 +66,28 @@ final class Addresses {
                 if (next.value != null && serves.test(next.value)) {
                     current = next.position;
                     servedNanos.set(next.position, System.nanoTime());
-                    return resultOf(next, ended, attempts.size(), didNothing);
+                    return resultOf(next, ended, attempts.size(), addsNothing);
                 }
-                if (isFinal(next) && attempts.size() == 1) break;
+                if (isFinal(next) && !(next.failure instanceof ClusterHttp.Denied) && attempts.size() == 1) break;
             }
         } finally {
             attempts.forEach(Thread::interrupt);
         }
         Ending<T> best = ended.stream()
                 .filter(each -> each.value != null)
-                .findFirst()
-                .or(() -> ended.stream().filter(each -> !isFinal(each)).findFirst())
+                .max(comparingLong(each -> says.applyAsLong(requireNonNull(each.value))))
+                .or(() -> ended.stream()
+                        .filter(each -> !isFinal(each) && !wasNeverSent(each))
+                        .findFirst())
                 .orElse(ended.getFirst());
-        return resultOf(best, ended, attempts.size(), didNothing);
+        return resultOf(best, ended, attempts.size(), addsNothing);
+    }
+
+    /// The same for values that are all or nothing.
+    ///
+    /// @param didNothing whether a value shows that its attempt had no effect
+    <T> Result<T> call(Call<T> call, Predicate<T> serves, Predicate<T> didNothing) throws InterruptedException {
+        return call(call, serves, _ -> 0, (_, other) -> didNothing.test(other));
     }
 
     /// Calls that this gateway serves meanwhile show that it is only busy.
@@ -100,20 +114,22 @@ final class Addresses {
     }
 
     private static <T> Result<T> resultOf(
-            Ending<T> chosen, List<Ending<T>> ended, int attempts, Predicate<T> didNothing) {
-        if (chosen.value == null) throw requireNonNull(chosen.failure);
+            Ending<T> chosen, List<Ending<T>> ended, int attempts, BiPredicate<T, T> addsNothing) {
+        T value = chosen.value;
+        if (value == null) throw requireNonNull(chosen.failure);
         long harmless = ended.stream()
                 .filter(each -> each.position != chosen.position)
-                .filter(each -> each.value != null ? didNothing.test(each.value) : isFinal(each) || wasNeverSent(each))
+                .filter(each ->
+                        each.value != null ? addsNothing.test(value, each.value) : isFinal(each) || wasNeverSent(each))
                 .count();
-        return new Result<>(chosen.value, attempts - 1 > harmless);
+        return new Result<>(value, attempts - 1 > harmless);
     }
 
     private static boolean wasNeverSent(Ending<?> ending) {
         return ending.failure != null && ending.failure.getCause() instanceof ConnectException;
     }
 
-    /// The gateway turned the call itself down, as another would.
+    /// The gateway turned the call itself down, as another would unless the fault is the token's.
     private static boolean isFinal(Ending<?> ending) {
         return ending.failure != null
                 && !(ending.failure instanceof ClusterHttp.Unanswered || ending.failure instanceof ClusterHttp.NotNow);

@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
@@ -107,8 +108,11 @@ public final class BankGateway {
         String query = "?await=" + await.label();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
         String path = body.path + query;
-        Addresses.Result<Outcomes> result =
-                addresses.call(gateway -> post(gateway, path, body, wait), Outcomes::showService, Outcomes::areRefused);
+        Addresses.Result<Outcomes> result = addresses.call(
+                gateway -> post(gateway, path, body, wait),
+                Outcomes::showService,
+                Outcomes::finalAnswers,
+                Outcomes::cover);
         List<Answer> answers = result.value().answers;
         http.raiseFloor(answers.stream().mapToLong(Answer::height).max().orElse(0));
         if (result.hasOpenAttempt()) answers.replaceAll(Answer::besideOpenAttempt);
@@ -205,13 +209,21 @@ public final class BankGateway {
     }
 
     private record Outcomes(byte[] json, List<Answer> answers) {
-        /// The other gateway shares an overload, and may not share any other trouble.
+        /// The other gateway shares an overload, and may not share any other trouble. One that is cut off still
+        /// answers the ids that it knows.
         boolean showService() {
-            return answers.stream().anyMatch(answer -> !answer.status().isOpen() || isBusy(answer.reason()));
+            return answers.stream().allMatch(answer -> !answer.status().isOpen() || isBusy(answer.reason()));
         }
 
-        boolean areRefused() {
-            return answers.stream().allMatch(answer -> answer.status().isTurnedAway());
+        long finalAnswers() {
+            return answers.stream().filter(answer -> !answer.status().isOpen()).count();
+        }
+
+        /// Whether the other attempt turned away all that these leave open.
+        boolean cover(Outcomes other) {
+            return IntStream.range(0, answers.size())
+                    .filter(at -> answers.get(at).status().isOpen())
+                    .allMatch(at -> other.answers.get(at).status().isTurnedAway());
         }
 
         private static boolean isBusy(String reason) {

@@ -1,13 +1,24 @@
 package meridian.cli.banking;
 
+import static meridian.client.Status.APPLIED;
+import static meridian.client.Status.UNKNOWN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import meridian.cli.banking.ScriptedGateways.Reply;
+import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.payment.BankGateway;
+import meridian.cli.payment.Deadline;
+import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.Status;
+import meridian.gateway.access.Scope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OtherGatewayTest {
     private static final String POSITIONS =
             "{'bank': 'B01', 'paid': '0', 'received': '0', 'net': '0', 'issued': '0', 'redeemed': '0', 'pairs': []}";
+
+    private static final String PAID =
+            "{'status': 'applied', 'height': 5, 'index': 0, 'replayed': true, 'certificate': 'commit'}";
+    private static final String CUT_OFF = "{'status': 'unknown', 'reason': 'no_quorum'}";
 
     @ParameterizedTest
     @ValueSource(strings = {"dead", "failing", "frozen"})
@@ -47,6 +62,44 @@ class OtherGatewayTest {
                 request -> request.gateway().equals("spare") ? new Reply(404, "{'message': 'no such hold'}") : null)) {
             String err = gateways.run("hold show B01 " + new UUID(1, 1)).err();
             assertTrue(err.contains("no such hold"), err);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 403})
+    void aTokenThatOnlyTheSpareTakesIsEnough(int status, @TempDir Path dir) throws Exception {
+        try (var gateways = new ScriptedGateways(dir, request -> {
+            if (request.gateway().equals("writer")) return new Reply(status, "{}");
+            return new Reply(200, request.path().startsWith("/v1/days") ? POSITIONS : "[" + PAID + "]");
+        })) {
+            String err = gateways.run("cancel B01 " + new UUID(1, 1)).err();
+            assertTrue(err.contains("too late"), err);
+            assertEquals(0, gateways.run("day statement 1 B01").exitCode());
+        }
+    }
+
+    @Test
+    void aGatewayThatKnowsOneIdAndIsCutOffIsLeftForTheSpare(@TempDir Path dir) throws Exception {
+        assertEquals(List.of(APPLIED, APPLIED), sendTwo(dir, List.of(PAID, CUT_OFF), List.of(PAID, PAID)));
+    }
+
+    @Test
+    void ofTwoGatewaysThatAreCutOffTheOneThatKnowsMoreIsBelieved(@TempDir Path dir) throws Exception {
+        assertEquals(List.of(APPLIED, UNKNOWN), sendTwo(dir, List.of(CUT_OFF, CUT_OFF), List.of(PAID, CUT_OFF)));
+        assertEquals(List.of(APPLIED, UNKNOWN), sendTwo(dir, List.of(PAID, CUT_OFF), List.of(PAID, CUT_OFF)));
+    }
+
+    private static List<Status> sendTwo(Path dir, List<String> writers, List<String> spares) throws Exception {
+        try (var _ = new ScriptedGateways(
+                dir, request -> new Reply(200, (request.gateway().equals("spare") ? spares : writers).toString()))) {
+            Cluster cluster = Cluster.open(dir);
+            try (var http = new ClusterHttp(cluster)) {
+                Duration wait = Duration.ofSeconds(30);
+                return new BankGateway(cluster, http, "B01", Await.DEFAULT, new Deadline(wait))
+                        .send(new BankGateway.Body("/v1/transfers", Scope.PAY, 2, new byte[0]), null, wait).stream()
+                                .map(Answer::status)
+                                .toList();
+            }
         }
     }
 

@@ -41,7 +41,7 @@ sealed interface Errand extends Writable {
                     8,
                     Used.class,
                     in -> new Used(in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Gateway.MAX_SUBMISSION)))))
- .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)));
+            .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)));
 
     /// The asker's, which the answer repeats.
     long number();

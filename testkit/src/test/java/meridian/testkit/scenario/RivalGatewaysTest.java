@@ -58,9 +58,11 @@ class RivalGatewaysTest {
         SimGateway starting = gateways.getLast();
         consortium.runFor(ofSeconds(2));
         int before = takeovers();
-        var slow = consortium.network().hold(sent -> sent.isTo(starting)
-                && sent.message() instanceof ClientMessage.Reply reply
-                && reply.finding() instanceof Finding.Members);
+        var slow = consortium
+                .network()
+                .hold(sent -> sent.isTo(starting)
+                        && sent.message() instanceof ClientMessage.Reply reply
+                        && reply.finding() instanceof Finding.Members);
 
         starting.restart();
         Payment payment = payAt(starting);
