@@ -70,7 +70,7 @@ class OtherGatewayTest {
     void aTokenThatOnlyTheSpareTakesIsEnough(int status, @TempDir Path dir) throws Exception {
         try (var gateways = new ScriptedGateways(dir, request -> {
             if (request.gateway().equals("writer")) return new Reply(status, "{}");
-            return new Reply(200, request.path().startsWith("/v1/days") ? POSITIONS : "[" + PAID + "]");
+            return new Reply(200, request.body().isEmpty() ? POSITIONS : "[" + PAID + "]");
         })) {
             String err = gateways.run("cancel B01 " + new UUID(1, 1)).err();
             assertTrue(err.contains("too late"), err);
