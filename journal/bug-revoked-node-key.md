@@ -11,3 +11,13 @@
 **Test.** `PinningTest`.
 
 **Cost.** One synced write on the execution loop for each change of the roster.
+
+**Two gaps,** from a later model-run review, by reading.
+
+- A folder of an earlier release has no such file, and nor has a restored one. So its first start took the founding keys until the state was loaded, which the quiet start could put off by 12 s.
+  A node that has data and no readable file now serves no blocks or snapshots until it has loaded, and loads at once. It writes the file then, also if the roster is still the founding one.
+  It still exchanges certificates and handovers, which it may need in order to load.
+- A fetched snapshot was on offer before its roster counted, also after a crash in between. The roster is now kept first.
+
+So whatever a node serves, the keys that it accepts are at least as new. `PinningTest` has both cases, and `SnapshotSupplyTest.nodesThatDoNotKnowWhoMayReadServeNothing` failed without the refusal.
+No test dials a starting process with a revoked key. The cost is that the first start after an upgrade is not quiet.

@@ -20,13 +20,20 @@ state. The questions are on disk until they are answered, whatever the node prun
 **An independent check** found that a trade-off and no proof. Now the node waits for as long as the ledger certifies blocks without it, which costs no service. Three older tests
 needed it to take an unproved state, and now show it a ledger that stands still.
 
-**What is left.** If the ledger stands still for 2 s and no peer that is up has the old blocks, it still goes ahead, because service must resume within 10 s of a quorum's return and this node may be in
-that quorum. It takes a fork by more than f, every holder of the old blocks out of reach, and a standstill, all at once, and the question stays on disk.
+**Two ways in which that was too wide,** from a later model-run review.
+
+- Any node went ahead in a standstill, though only a member can be needed: no swap is ordered while the ledger stands still. Standbys and watchers now always wait. One that a handover or a restart
+  gives a seat is a member from then on. `LineageTest.norDoesANodeWithoutASeatWhileTheLedgerStandsStillToo` failed without that. Three tests of the later check now use a member.
+- In its quiet start a member dialled no standby, so it went ahead while an archive was up. A transfer now ends the quiet as it begins, which gives the archive the whole download and 2 s more to answer.
+  `QuietStartTest.aMemberThatFetchesAStateDialsTheArchivesAtOnce` failed without that. It was not shown on real processes.
+
+**What is left.** A member goes ahead if the ledger stands still for 2 s and no peer that is up has the old blocks, because service must resume within 10 s of a quorum's return and it may be in
+that quorum. It takes a fork by more than f, nodes that prune, every archive out of reach and a standstill, all at once, and the question stays on disk.
 
 **Why that stays.** It is a choice, and not a necessity. As nodes prune today, a member that the quorum needs sees the same whether or not its last result is in its
-peers' history, and it must vote in the run that has no liar. `LineageTest.norWhileTheLedgerStandsStillToo` shows it, and is expected to fail.
+peers' history, and it must vote in the run that has no liar. `LineageTest.norDoesAMember` shows it, and is expected to fail.
 
 **A design that would close it, not built.** Keeping a hash for every block costs over 600 MB a day at the benchmark's 230 blocks a second, on nodes whose disks are meant
-to stay flat. But an independent check noted that only a seated member cannot wait. So a pruning node need keep them only from the lowest height that a seated member has
-signed, which is mostly seconds, and grows while a dead member keeps its seat. It needs a store of its own, since a trace is served from whole blocks today, and a rule for
-standbys in a restart ceremony.
+to stay flat. An independent check noted that a pruning node need keep them only from the lowest height that a seated member has signed, which is mostly seconds.
+But that needs more than a store of its own. A node that has itself taken a state never saw those hashes, and a standby that gets a seat may stand at any height, so the hashes need
+a transfer and a repair as blocks have. Wherever that failed, the member would have to wait, and a ledger with no liar would stop.

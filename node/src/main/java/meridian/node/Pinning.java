@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -27,6 +28,8 @@ import meridian.protocol.wire.Writer;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
+import meridian.replica.storage.BlockLog;
+import meridian.replica.storage.SnapshotStore;
 import meridian.transport.process.DurableFiles;
 
 /// Decides whose keys a node accepts. That is the ledger's roster, and the newest that the node has executed is kept
@@ -49,12 +52,16 @@ final class Pinning implements FollowerListener {
     private volatile Roster own;
     private long ownHeight;
     private boolean needsGiven;
+    private boolean isKept;
+    private volatile boolean isKnown;
 
     Pinning(Path data, Genesis genesis, RosterFile given) {
         this.file = data.resolve(FILE);
         this.given = given;
         own = genesis.roster();
         if (Files.exists(file)) load(genesis.hash());
+        isKnown = isKept
+                || Stream.of(BlockLog.FOLDER, SnapshotStore.FOLDER).noneMatch(name -> Files.exists(data.resolve(name)));
         needsGiven = given.height() > ownHeight;
     }
 
@@ -67,6 +74,12 @@ final class Pinning implements FollowerListener {
     /// The newest that this node has executed.
     Committee committee() {
         return own.committee();
+    }
+
+    /// Whether the keys that it accepts follow from all that is on this node's disk. After an upgrade or a restore,
+    /// or without the file, that is so only once the state is loaded.
+    boolean isKnown() {
+        return isKnown;
     }
 
     synchronized Roster roster() {
@@ -87,6 +100,11 @@ final class Pinning implements FollowerListener {
     }
 
     @Override
+    public void fetched(Commit commit, Roster roster) {
+        reached(commit, roster);
+    }
+
+    @Override
     public void executed(ExecutedBlock block) {
         reached(block.commit(), block.roster());
     }
@@ -97,10 +115,11 @@ final class Pinning implements FollowerListener {
         if (commit.height() < ownHeight
                 && roster.committee().epoch() <= own.committee().epoch()) return;
         boolean endsGiven = needsGiven && (commit.height() >= given.height() || isLevel.getAsBoolean());
-        boolean isNew = !roster.equals(own);
+        boolean isNew = !roster.equals(own) || !isKept;
         if (isNew) keep(commit.height(), roster);
         if (endsGiven) needsGiven = false;
         if (isNew || endsGiven) network.accept(roster());
+        isKnown = true;
     }
 
     private void keep(long height, Roster roster) {
@@ -108,6 +127,7 @@ final class Pinning implements FollowerListener {
         roster.nodes().forEach(node -> revoked.remove(node.identityKey()));
         own = roster;
         ownHeight = height;
+        isKept = true;
         try {
             DurableFiles.replace(
                     file,
@@ -133,6 +153,7 @@ final class Pinning implements FollowerListener {
                 require(stored.equals(checksum(ledger)), "wrong checksum");
                 return stored;
             });
+            isKept = true;
         } catch (IOException | MalformedException e) {
             LOG.log(Level.WARNING, file + " is unreadable, and is made again from the ledger: " + e);
             own = founding;

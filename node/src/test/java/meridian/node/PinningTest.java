@@ -2,7 +2,11 @@ package meridian.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +82,28 @@ class PinningTest {
         var pinning = new Pinning(data, genesis, new RosterFile(genesis.hash(), 99, rotated, List.of()));
         pinning.reached(commit(10, Long.MAX_VALUE), founding);
         assertEquals(rotated, pinning.roster());
+    }
+
+    @Test
+    void aNodeWithBlocksAndNoRecordOfTheirRosterKnowsItsPeersOnlyOnceItHasLoaded() throws IOException {
+        assertTrue(started(0).isKnown());
+        Files.createDirectory(data.resolve("blocks"));
+        Pinning upgraded = started(0);
+        assertFalse(upgraded.isKnown());
+
+        upgraded.reached(commit(10, 0), founding);
+        assertTrue(upgraded.isKnown());
+        assertTrue(started(0).isKnown());
+
+        Files.writeString(data.resolve("pinned"), "damaged");
+        assertFalse(started(0).isKnown());
+    }
+
+    @Test
+    void aFetchedStateRevokesItsKeysBeforeItIsLoaded() {
+        started(0).fetched(commit(10, 0), rotated);
+
+        assertEquals(rotated, started(0).roster());
     }
 
     private Pinning started(long heightOfFile) {

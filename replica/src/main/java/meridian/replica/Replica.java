@@ -221,6 +221,11 @@ public final class Replica implements Part {
         }
 
         @Override
+        public void learnt(EpochChain epochs) {
+            accountability.follow(epochs);
+        }
+
+        @Override
         public void contradicted(Divergence divergence) {
             accountability.diverged(divergence);
         }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// answer, so a follower that pauses costs its source nothing more.
 public sealed interface FollowMessage extends Message {
     int MAX_RECORDS = 4096;
-    int MAX_SNAPSHOTS = 4;
+    int MAX_SNAPSHOTS = 6;
 
     @SuppressWarnings("ClassInitializationDeadlock") // Naming a variant does not initialize it.
     Variants<FollowMessage> VARIANTS = new Variants<FollowMessage>("follow message")
@@ -198,6 +198,9 @@ public sealed interface FollowMessage extends Message {
     }
 
     record WantManifest(long height) implements FollowMessage {
+        /// Asks a peer that has no snapshot to take one. It has no answer but that peer's later offers.
+        public static final WantManifest ANY = new WantManifest(0);
+
         @Override
         public void write(Writer out) {
             out.u64(height);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
@@ -88,6 +89,7 @@ public final class Catchup implements Part {
     private final Mailbox<Peer.Node> toStorage;
     private final Mailbox<Peer.Node> toSnapshots;
     private final Map<Peer.Node, TokenBucket> offersByPeer = new HashMap<>();
+    private BooleanSupplier knowsItsPeers = () -> true;
     private int ticks;
     private volatile boolean confirmedByMembers;
     private volatile boolean hasAnswers;
@@ -124,6 +126,12 @@ public final class Catchup implements Part {
         context.inspectWith(inspector);
     }
 
+    /// Serves no blocks or snapshots while the network may let in a key that they show to be revoked. Call before
+    /// [#start].
+    public void serveOnlyWhile(BooleanSupplier knowsWhoMayRead) {
+        knowsItsPeers = knowsWhoMayRead;
+    }
+
     @Override
     public void start() {
         keeper.start();
@@ -136,6 +144,7 @@ public final class Catchup implements Part {
         if (!(sender instanceof Peer.Node from)) return;
         if (message instanceof Heartbeat heartbeat) participation.heard(from, heartbeat);
         if (!(message instanceof FollowMessage follow)) return;
+        if (asksForContent(follow) && !knowsItsPeers.getAsBoolean()) return;
         long bytes = MESSAGE_BYTES + follow.contentBytes();
         switch (follow) {
             case FollowMessage.Probe probe -> toCatchup.post(from, bytes, () -> offer(from, probe.epoch()));
@@ -153,6 +162,12 @@ public final class Catchup implements Part {
             case FollowMessage.Trace trace -> toSnapshots.post(from, bytes, () -> lineage.onTrace(from, trace));
             case FollowMessage.NoSnapshot no -> toSnapshots.post(from, bytes, () -> transfer.onDeclined(from, no));
         }
+    }
+
+    private static boolean asksForContent(FollowMessage message) {
+        return message instanceof FollowMessage.WantBlocks
+                || message instanceof FollowMessage.WantManifest
+                || message instanceof FollowMessage.WantChunk;
     }
 
     @Override

@@ -23,9 +23,8 @@ import meridian.replica.port.Disk;
 import org.jspecify.annotations.Nullable;
 
 /// Has peers prove that a fetched state descends from what this node has stored and signed, before it takes that state.
-/// If none can, it waits for as long as the ledger runs without it. Once that stands still it takes the state all the
-/// same, since the quorum may need it. The question is then on disk, and is asked until it is answered. On the snapshot
-/// loop.
+/// If none can, it waits. Only a member takes the state all the same once the ledger stands still, since the quorum
+/// may need it. The question is then on disk, and is asked until it is answered. On the snapshot loop.
 final class Lineage {
     private static final System.Logger LOG = System.getLogger(Lineage.class.getName());
     private static final String FOLDER = "lineage";
@@ -166,7 +165,8 @@ final class Lineage {
         if (current == null) return;
         boolean isProved = open.stream().noneMatch(question -> question.later().equals(current.to()));
         boolean isInVain = isLongAgo(current.sinceNanos()) || awaited().isEmpty();
-        if (isProved || (isInVain && isLongAgo(movedNanos))) {
+        boolean mayBeNeeded = context.isInOffice(context.self()) && isLongAgo(movedNanos);
+        if (isProved || (isInVain && mayBeNeeded)) {
             jump = null;
             hasWarned = false;
             current.proceed().run();

@@ -29,6 +29,13 @@ final class SnapshotMarket {
         return suppliers().stream().filter(peer -> offers(peer, height)).toList();
     }
 
+    /// The core and standby nodes that have answered with no snapshot.
+    List<Peer.Node> emptyHanded() {
+        return suppliers().stream()
+                .filter(peer -> context.mayHoldSeat(peer) && List.of().equals(offers.get(peer)))
+                .toList();
+    }
+
     /// Whether f+1 core or standby nodes offer it, of which one is honest. One that is shunned counts: it is often this
     /// node that was slow.
     boolean isWidelyHeld(long height) {

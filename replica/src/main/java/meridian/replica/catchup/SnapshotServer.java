@@ -25,8 +25,12 @@ final class SnapshotServer {
     }
 
     void onRequest(Peer.Node from, WantManifest request) {
+        if (request.equals(WantManifest.ANY)) {
+            context.follower().ensureSnapshot();
+            return;
+        }
         submit(from, () -> {
-            var head = store.serve(request.height()).map(SnapshotFile::manifest);
+            var head = serve(from, request.height()).map(SnapshotFile::manifest);
             if (head.isEmpty()
                     || context.follower().epochs().isTrusted(head.get().anchor())) reply(from, request.height(), head);
             else replyFromRestart(from, head.get());
@@ -36,10 +40,14 @@ final class SnapshotServer {
 
     void onRequest(Peer.Node from, WantChunk request) {
         submit(from, () -> {
-            Optional<byte[]> bytes = store.serve(request.height()).flatMap(file -> file.chunk(request.index()));
+            Optional<byte[]> bytes = serve(from, request.height()).flatMap(file -> file.chunk(request.index()));
             reply(from, request.height(), bytes.map(b -> new Chunk(request.height(), request.index(), new Bytes(b))));
             return bytes.map(b -> b.length).orElse(0);
         });
+    }
+
+    private Optional<SnapshotFile> serve(Peer.Node to, long height) {
+        return store.serve(height, to, context.mayHoldSeat(to));
     }
 
     /// The snapshot is older than a restart, which its own certificate knows nothing of.

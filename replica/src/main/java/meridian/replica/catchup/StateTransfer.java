@@ -13,6 +13,7 @@ import meridian.protocol.message.FollowMessage.WantChunk;
 import meridian.protocol.message.FollowMessage.WantManifest;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.FollowerStatus;
 import meridian.replica.follower.FollowerStatus.Phase;
 import meridian.replica.follower.Work;
@@ -138,6 +139,7 @@ final class StateTransfer {
         if (!lookedForDraft) resume();
         if (phase == Phase.FOLLOWING) measureReplay(context.status());
         if (phase != Phase.LOADING) loadIfQuicker(null);
+        if (phase == Phase.STATELESS) market.emptyHanded().forEach(peer -> context.send(peer, WantManifest.ANY));
         long overdueNanos = loop.nanoTime() - TIMEOUT_PATIENCES * timeouts.patienceNanos();
         if (asked != null && asked.nanos() - overdueNanos < 0) {
             shunned.forLapse(asked.peer());
@@ -259,6 +261,7 @@ final class StateTransfer {
                 manifest.chunkCount(),
                 manifest.height());
         download = started;
+        context.follower().announce(FollowerListener::fetching);
         begunNanos = loop.nanoTime();
         checkedNanos = loop.nanoTime();
         missingAtCheck = started.missingCount();
@@ -308,6 +311,9 @@ final class StateTransfer {
         download = null;
         progress = null;
         context.skipped().beforeSkipTo(done.height());
+        Manifest manifest = done.manifest();
+        context.follower()
+                .announce(listener -> listener.fetched(manifest.commit(), manifest.membership().roster()));
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());
         loadIfQuicker(done.assembler());
     }

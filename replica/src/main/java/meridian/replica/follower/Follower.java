@@ -182,6 +182,16 @@ public final class Follower implements Part {
         execute(() -> pipeline.reads().add(new FreezeRead(minHeight, taker), timeout));
     }
 
+    /// Takes a snapshot now if the node has none, as on a young ledger.
+    public void ensureSnapshot() {
+        if (snapshots.offers().isEmpty()) execute(pipeline::ensureSnapshot);
+    }
+
+    /// Tells every listener, on the caller's loop.
+    public void announce(Consumer<FollowerListener> news) {
+        listeners.forEach(news);
+    }
+
     /// While this holds, snapshots are as rare as for a node that catches up.
     public void deferSnapshots(boolean defers) {
         defersSnapshots = defers;

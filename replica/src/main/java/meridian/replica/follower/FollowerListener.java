@@ -1,6 +1,7 @@
 package meridian.replica.follower;
 
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.ExecutedBlock;
@@ -9,6 +10,15 @@ import meridian.replica.ledger.ExecutedBlock;
 public interface FollowerListener {
     /// The state was loaded, or replaced by a transfer. Blocks that were handed over before this are forgotten.
     default void restored(Restored state) {}
+
+    /// A transfer of another state has begun. On the snapshot loop.
+    default void fetching() {}
+
+    /// That state is whole and proved, and is about to be stored. On the snapshot loop.
+    default void fetched(Commit commit, Roster roster) {}
+
+    /// The node knows of a later committee, though it may lack the blocks that lead there.
+    default void learnt(EpochChain epochs) {}
 
     /// A block that is not final was executed, on top of its parent. It may be undone, so only a statement that
     /// names the block may rest on this. [#executed] follows if it becomes final, with the same results.

@@ -101,6 +101,8 @@ final class Pipeline {
 
     /// A node that stopped at a fork tries again once a restart has chosen a branch.
     void learntHandover() {
+        if (status.phase() == Phase.FOLLOWING || status.phase() == Phase.STATELESS)
+            listeners.forEach(listener -> listener.learnt(follower.epochs()));
         Divergence stop = status.divergence();
         if (stop != null && stop.forkEpoch() != 0 && follower.epochs().wasRestartedSince(stop.forkEpoch())) {
             if (!isStoppedForGood) follower.departure().forgetUnstored(follower.epochs());
@@ -116,6 +118,10 @@ final class Pipeline {
         if (last == null || follower.rehearses()) return;
         long epoch = last.endsEpoch() ? last.epoch() + 1 : last.epoch();
         if (follower.epochs().endOf(epoch) instanceof Handover.Certified(var certificate)) certified(certificate);
+    }
+
+    void ensureSnapshot() {
+        if (ledger != null) snapshotter.ensureOne(ledger);
     }
 
     void awaitTransfer() {

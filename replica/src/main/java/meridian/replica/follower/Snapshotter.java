@@ -61,10 +61,27 @@ final class Snapshotter {
     void executed(Ledger ledger, boolean catchingUp) {
         if (!ledger.isRooted()) return;
         Roster roster = ledger.roster();
-        Role role = requireNonNullElse(roster.roleOf(follower.name()), Role.WATCHER);
+        Role role = roleIn(roster);
         boolean due = schedule.isDue(Work.of(ledger), ledger.commit().timeMillis(), role, placeIn(roster), catchingUp);
+        if (due && isIdle() && ledger.checkStateRoot()) freeze(ledger, role);
+    }
+
+    /// Takes one out of turn, unless the node has one or is writing one.
+    void ensureOne(Ledger ledger) {
+        if (isIdle()
+                && follower.snapshots().offers().isEmpty()
+                && ledger.height() > 0
+                && ledger.isRooted()
+                && ledger.checkStateRoot()) freeze(ledger, roleIn(ledger.roster()));
+    }
+
+    private boolean isIdle() {
         if (job != null && job.isOver) job = null;
-        if (due && job == null && ledger.checkStateRoot()) freeze(ledger, role);
+        return job == null;
+    }
+
+    private Role roleIn(Roster roster) {
+        return requireNonNullElse(roster.roleOf(follower.name()), Role.WATCHER);
     }
 
     /// Gives up the snapshot under way, so that the state that it holds on to can be freed.

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// One loop changes it. Others may read it, and hold that loop up for one record at a time.
 public final class BlockLog implements BlockReader {
+    /// Within a node's data.
+    public static final String FOLDER = "blocks";
+
     private static final System.Logger LOG = System.getLogger(BlockLog.class.getName());
     private static final int INDEX_SEGMENT_BYTES = 64 << 10;
     private static final int SEGMENTS_PER_PRUNE = 16;
@@ -37,7 +40,7 @@ public final class BlockLog implements BlockReader {
     private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
-        shelves.put(Shelf.LIVE, RecordLog.open(disk.folder("blocks"), segmentBytes, random));
+        shelves.put(Shelf.LIVE, RecordLog.open(disk.folder(FOLDER), segmentBytes, random));
         shelves.put(Shelf.BACKFILL, RecordLog.open(disk.folder("backfill"), segmentBytes, random));
         index = new BlockIndex(RecordLog.open(disk.folder("block-index"), INDEX_SEGMENT_BYTES, random));
         loadIndex();

@@ -3,6 +3,7 @@ package meridian.replica.storage;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Manifest;
 import meridian.protocol.message.FollowMessage.SnapshotOffer;
@@ -45,11 +47,14 @@ public final class SnapshotStore {
         }
     }
 
+    /// What one peer has last asked for.
+    private record Use(long height, long nanos, boolean comesFirst) {}
+
     private final Platform platform;
     private final Loop loop;
     private final ToLongFunction<Manifest> workOf;
     private final NavigableMap<Long, SnapshotFile> complete = new TreeMap<>();
-    private final Map<Long, Long> servedNanos = new HashMap<>();
+    private final Map<Peer.Node, Use> uses = new HashMap<>();
     private final NavigableMap<Long, SnapshotOffer> offered = new TreeMap<>();
     private @Nullable Disk folder;
     private volatile List<SnapshotOffer> offers = List.of();
@@ -85,8 +90,10 @@ public final class SnapshotStore {
     }
 
     /// A snapshot that a peer asks for.
-    public Optional<SnapshotFile> serve(long height) {
-        if (complete.containsKey(height)) servedNanos.put(height, loop.nanoTime());
+    ///
+    /// @param comesFirst whether it is one of the peers among which at most f lie
+    public Optional<SnapshotFile> serve(long height, Peer.Node peer, boolean comesFirst) {
+        if (complete.containsKey(height)) uses.put(peer, new Use(height, loop.nanoTime(), comesFirst));
         return Optional.ofNullable(complete.get(height));
     }
 
@@ -106,7 +113,9 @@ public final class SnapshotStore {
         folder().delete(draft.fileName);
     }
 
-    /// Makes a complete draft a snapshot, durably, and then drops all but the newest `keep` that are not in use.
+    /// Makes a complete draft a snapshot, durably, and then drops all but the newest `keep` and those in use.
+    /// One offer must hold them all, so the transfers that began last may have to begin again. A peer holds on to one
+    /// snapshot only, so f liars leave room for an honest core or standby node.
     public void publish(Draft draft, SnapshotFile file, int keep) {
         file.sync();
         discard(file.height());
@@ -114,11 +123,15 @@ public final class SnapshotStore {
         folder().sync();
         adopt(nameOf(file.height()), file);
         List<Long> surplus = complete.descendingKeySet().stream().skip(keep).toList();
-        for (long height : surplus) {
-            Long served = servedNanos.get(height);
-            boolean inUse = served != null && loop.nanoTime() - served < IN_USE_NANOS;
-            if (!inUse || complete.size() > keep + 1) discard(height);
-        }
+        uses.values().removeIf(use -> loop.nanoTime() - use.nanos() >= IN_USE_NANOS);
+        List<Long> spared = uses.values().stream()
+                .sorted(Comparator.comparing((Use use) -> !use.comesFirst()).thenComparing(Use::height))
+                .map(Use::height)
+                .filter(surplus::contains)
+                .distinct()
+                .limit(FollowMessage.MAX_SNAPSHOTS - keep)
+                .toList();
+        surplus.stream().filter(height -> !spared.contains(height)).forEach(this::discard);
     }
 
     /// Takes the newest snapshot, if there is one, out of the store, and leaves it in the folder under another name.
@@ -134,7 +147,6 @@ public final class SnapshotStore {
         if (file == null) return;
         file.close();
         folder().delete(nameOf(height));
-        servedNanos.remove(height);
         offered.remove(height);
         refreshOffers();
     }

@@ -33,12 +33,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// A node with a disk of another branch is offered a state. The skipped blocks never come, as for a node that prunes.
 class LineageTest {
+    private static final String MEMBER = "core-3";
+    private static final String STANDBY = "standby-3";
+
     private final Consortium consortium = busy(plan(22).standbys(3));
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeDoesNotTakeAStateOfAnotherBranch(boolean hasOnlyItsCommit) {
-        SimNode misled = misled(hasOnlyItsCommit);
+        SimNode misled = misled(hasOnlyItsCommit ? MEMBER : STANDBY, hasOnlyItsCommit);
         misled.start();
         consortium.await("the alarm", () -> alarmOf(misled) != null);
         assertNotNull(misled.replica().follower().status().divergence());
@@ -47,7 +50,7 @@ class LineageTest {
 
     @Test
     void aCheckThatNobodyCouldAnswerOutlivesARestart() {
-        SimNode misled = misled(false);
+        SimNode misled = misled(MEMBER, false);
         var unanswered = consortium.network().alter(LineageTest::withoutTraces);
         misled.start();
         takeUnproved(consortium, misled);
@@ -59,20 +62,30 @@ class LineageTest {
         consortium.await("the alarm", () -> alarmOf(misled) != null);
     }
 
-    @Test
-    void norDoesItWhileNoPeerCanTraceItsBlocks() {
-        SimNode misled = misled(false);
+    @ParameterizedTest
+    @ValueSource(strings = {MEMBER, STANDBY})
+    void norDoesItWhileNoPeerCanTraceItsBlocks(String name) {
+        SimNode misled = misled(name, false);
         consortium.network().alter(LineageTest::withoutTraces);
         misled.start();
         assertTrue(
                 !consortium.runUntil(ofSeconds(5), () -> misled.height() > 200), "it took the state of another branch");
     }
 
-    /// An honest node on the one true branch sees the same, and may be needed for the quorum: see the journal.
+    @Test
+    void norDoesANodeWithoutASeatWhileTheLedgerStandsStillToo() {
+        assertWaitsInAStandstill(STANDBY);
+    }
+
+    /// An honest member on the one true branch sees the same, and may be needed for the quorum: see the journal.
     @Test
     @KnownBug("it took the state of another branch")
-    void norWhileTheLedgerStandsStillToo() {
-        SimNode misled = misled(false);
+    void norDoesAMember() {
+        assertWaitsInAStandstill(MEMBER);
+    }
+
+    private void assertWaitsInAStandstill(String name) {
+        SimNode misled = misled(name, false);
         consortium.network().alter(LineageTest::withoutTraces);
         var _ = showAStandstill(consortium, misled);
         misled.start();
@@ -94,7 +107,7 @@ class LineageTest {
         consortium.within(ofSeconds(3)).await("the state", () -> late.height() > 200);
     }
 
-    /// Shows the node a ledger that stands still, so that it takes a state that nobody has proved to it.
+    /// Shows a member a ledger that stands still, so that it takes a state that nobody has proved to it.
     static void takeUnproved(Consortium consortium, SimNode node) {
         Interference still = showAStandstill(consortium, node);
         consortium.within(ofSeconds(5)).await("the state", () -> node.height() > 200);
@@ -120,8 +133,7 @@ class LineageTest {
                         : sent.message());
     }
 
-    private SimNode misled(boolean hasOnlyItsCommit) {
-        String name = hasOnlyItsCommit ? "core-3" : "standby-3";
+    private SimNode misled(String name, boolean hasOnlyItsCommit) {
         Consortium branch = plan(22).standbys(3).start();
         branch.startTraffic(40);
         advance(branch, 30);

@@ -241,15 +241,15 @@ class StateTransferTest {
     /// The same founders with other traffic stand for a fork by more than f members.
     @Test
     void aTransferAcrossAForkRaisesTheAlarmOnceTheSkippedBlocksArrive() {
-        Consortium branch = plan(21).standbys(3).start();
+        Consortium branch = plan(21).start();
         branch.startTraffic(40);
         advance(branch, 30);
-        branch.awaitCaughtUp(branch.node("standby-3"));
+        branch.awaitCaughtUp(branch.node("core-3"));
         branch.runFor(ofMillis(10));
-        Consortium consortium = busy(plan(21).standbys(3));
-        SimNode misled = emptied(consortium, "standby-3");
+        Consortium consortium = busy(plan(21));
+        SimNode misled = emptied(consortium, "core-3");
         misled.distrust();
-        misled.restore(branch.node("standby-3").disk().copy());
+        misled.restore(branch.node("core-3").disk().copy());
         // The others must not see the fork and halt.
         consortium.nodes().forEach(node -> consortium.checker().distrust(node.name()));
         consortium.network().drop(sent -> sent.isFrom(misled) && sent.carries(Offer.class));
@@ -267,7 +267,7 @@ class StateTransferTest {
     /// Its record is all that it has of the other branch, as when its last COMMIT never got a certificate.
     @Test
     void aTransferPastAMembersLastCommitOnAnotherBranchRaisesTheAlarm() {
-        Consortium branch = plan(22).standbys(3).start();
+        Consortium branch = plan(22).start();
         branch.startTraffic(40);
         advance(branch, 30);
         Volume recordAlone = branch.node("core-3").disk().copy();
@@ -276,7 +276,7 @@ class StateTransferTest {
             folder.list().forEach(folder::delete);
             folder.sync();
         }
-        Consortium consortium = busy(plan(22).standbys(3));
+        Consortium consortium = busy(plan(22));
         SimNode misled = emptied(consortium, "core-3");
         misled.distrust();
         misled.restore(recordAlone);

@@ -94,6 +94,21 @@ class CheatingTest {
     }
 
     @Test
+    void soDoesItOfAnEpochThatBeganWithoutIt() {
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(scene.watcher())
+                        && (sent.carries(FollowMessage.Blocks.class) || sent.carries(FollowMessage.Manifest.class)));
+        consortium.voters().getLast().kill();
+        consortium.within(ofSeconds(15)).await("a swap", () -> consortium.committee().epoch() > 1);
+        consortium.runFor(ofSeconds(2));
+        SimNode voter = consortium.voters().getFirst();
+        voter.corrupt(new Whisperer(consortium.leader().name()));
+
+        assertEquals(Offence.TWO_BLOCKS, scene.awaitProofAgainst(voter));
+    }
+
+    @Test
     void withNoQuorumTheProofComesAtOnceAndTheSwapAfterTheOutage() {
         List<SimNode> down = consortium.voters().subList(3, 6);
         SimNode leader = consortium.leader();
