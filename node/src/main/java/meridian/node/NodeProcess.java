@@ -89,12 +89,13 @@ public final class NodeProcess implements AutoCloseable {
         var replica = new Replica(ported, config(ports, identity, signedRestart));
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
         pinning.tell(network::update, replica.catchup()::isLevelWithPeers);
+        replica.catchup().serveOnlyWhile(pinning::isKnown);
         replica.follower().listen(pinning);
         replica.follower().listen(label);
         replica.follower().listen(new KnownBanksFile(settings, genesis, replica.follower()::epochs));
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
-        if (label.exists()) QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
+        if (label.exists() && pinning.isKnown()) QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
         else VectorHashing.start();
         replica.start();
         network.start(ports.wrap(monitor.observing(replica)));

@@ -81,6 +81,11 @@ final class QuietStart {
             public void certified(Certificate<Commit> certificate, EpochChain epochs) {
                 if (!quiet.isOver) quiet.certified(certificate.statement().timeMillis(), elapsed.get());
             }
+
+            @Override
+            public void fetching() {
+                quiet.needsOldBlocks();
+            }
         });
         loop.post(() -> quiet.poll(loop, elapsed));
     }
@@ -99,6 +104,11 @@ final class QuietStart {
     void certified(long ledgerMillis, Duration elapsed) {
         Duration twice = elapsed.multipliedBy(2);
         if (ledgerMillis > startMillis && twice.compareTo(length) < 0) length = twice;
+    }
+
+    /// It fetches a state, and only an archive may be able to show that this follows on its own blocks. Any thread.
+    void needsOldBlocks() {
+        length = Duration.ZERO;
     }
 
     private void poll(Loop loop, Supplier<Duration> elapsed) {
