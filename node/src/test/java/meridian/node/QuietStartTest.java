@@ -85,6 +85,15 @@ class QuietStartTest {
     }
 
     @Test
+    void aMemberThatFetchesAStateDialsTheArchivesAtOnce() {
+        QuietStart member = started(A);
+        member.needsOldBlocks();
+        member.look(ofSeconds(1));
+
+        assertTrue(member.mayDial(STANDBY));
+    }
+
+    @Test
     void itEndsThoughTheLedgerStaysDown() {
         QuietStart standby = started(STANDBY);
         standby.look(QuietStart.LONGEST);
