@@ -11,7 +11,7 @@ two more snapshots lost its own whenever an older one was still there. A peer th
 Each peer now holds on to the one snapshot that it last asked for. A node keeps six at most, so four old ones on a member, and spares those of core and standby nodes first and then the oldest.
 So up to three liars leave room for an honest one, and honest ones get it in turn.
 
-**Test.** `SnapshotSupplyTest`, in which each case failed without its part.
+**Test.** `SnapshotSupplyTest`, in which each case failed without its part. On real processes, a wiped standby without the balances served at height 136, about 3 s after it began.
 
 **Cost.** Up to three more snapshots on disk while peers fetch them, or four on a watcher. Each is 255 MB at most with 15 million accounts. Four lying watchers can still
 keep a slow watcher's old snapshot from being spared.

@@ -313,7 +313,8 @@ final class StateTransfer {
         context.skipped().beforeSkipTo(done.height());
         Manifest manifest = done.manifest();
         context.follower()
-                .announce(listener -> listener.fetched(manifest.commit(), manifest.membership().roster()));
+                .announce(listener -> listener.fetched(
+                        manifest.commit(), manifest.membership().roster()));
         store.publish(Draft.FETCHED, done.file(), context.follower().snapshotsKept());
         loadIfQuicker(done.assembler());
     }
