@@ -95,7 +95,8 @@ public final class NodeProcess implements AutoCloseable {
         replica.follower().listen(new KnownBanksFile(settings, genesis, replica.follower()::epochs));
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
-        if (label.exists() && pinning.isKnown()) QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
+        if (label.exists() && pinning.isKnown())
+            QuietStart.impose(replica.follower(), pinning, network, ported.loop("monitor"));
         else VectorHashing.start();
         replica.start();
         network.start(ports.wrap(monitor.observing(replica)));

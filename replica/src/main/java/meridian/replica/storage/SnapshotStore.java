@@ -114,9 +114,8 @@ public final class SnapshotStore {
     }
 
     /// Makes a complete draft a snapshot, durably, and then drops all but the newest `keep` and those in use.
-    /// One offer must hold them all, so the transfers that began last may have to begin again. A peer holds on to
-    one
-    /// snapshot only, so f liars leave room for an honest core or standby node.
+    /// One offer must hold them all, so the transfers that began last may have to begin again. A peer holds on
+    /// to one snapshot only, so f liars leave room for an honest core or standby node.
     public void publish(Draft draft, SnapshotFile file, int keep) {
         file.sync();
         discard(file.height());

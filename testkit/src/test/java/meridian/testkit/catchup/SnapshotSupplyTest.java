@@ -53,12 +53,17 @@ class SnapshotSupplyTest {
                 fetchers.forEach(each -> store.serve(each.height(), each.peer(), each.maySit()));
                 return !offered(holder).equals(before);
             });
-            if (i < 7) fetchers.add(new Fetcher(new Peer.Node("peer-" + i), offered(holder).getLast(), i >= 5));
+            if (i < 7)
+                fetchers.add(
+                        new Fetcher(new Peer.Node("peer-" + i), offered(holder).getLast(), i >= 5));
         }
 
-        List<Long> spared = List.of(0, 1, 5, 6).stream().map(i -> fetchers.get(i).height()).toList();
+        List<Long> spared =
+                List.of(0, 1, 5, 6).stream().map(i -> fetchers.get(i).height()).toList();
         assertEquals(spared, offered(holder).subList(0, offered(holder).size() - 2));
-        consortium.within(ofSeconds(15)).await("only the newest to stay", () -> offered(holder).size() == 2);
+        consortium
+                .within(ofSeconds(15))
+                .await("only the newest to stay", () -> offered(holder).size() == 2);
     }
 
     @Test

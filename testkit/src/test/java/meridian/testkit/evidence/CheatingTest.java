@@ -100,7 +100,9 @@ class CheatingTest {
                 .drop(sent -> sent.isTo(scene.watcher())
                         && (sent.carries(FollowMessage.Blocks.class) || sent.carries(FollowMessage.Manifest.class)));
         consortium.voters().getLast().kill();
-        consortium.within(ofSeconds(15)).await("a swap", () -> consortium.committee().epoch() > 1);
+        consortium
+                .within(ofSeconds(15))
+                .await("a swap", () -> consortium.committee().epoch() > 1);
         consortium.runFor(ofSeconds(2));
         SimNode voter = consortium.voters().getFirst();
         voter.corrupt(new Whisperer(consortium.leader().name()));
