@@ -125,7 +125,7 @@ public final class SnapshotStore {
         List<Long> surplus = complete.descendingKeySet().stream().skip(keep).toList();
         uses.values().removeIf(use -> loop.nanoTime() - use.nanos() >= IN_USE_NANOS);
         List<Long> spared = uses.values().stream()
-                .sorted(Comparator.comparing((Use use) -> !use.comesFirst()).thenComparing(Use::height))
+                .sorted(Comparator.comparing((Use use) -> !use.comesFirst()).thenComparingLong(Use::height))
                 .map(Use::height)
                 .filter(surplus::contains)
                 .distinct()
