@@ -3,7 +3,6 @@ package meridian.cli.payment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
@@ -18,8 +17,8 @@ import meridian.gateway.iso.Obstacle;
 record FormerBanks(Map<Integer, BankGateway> gateways) {
     static final FormerBanks NONE = new FormerBanks(Map.of());
 
-    private static final Set<String> SIGNS_OF_A_MOVE =
-            Set.of(Obstacle.ASK_FORMER_BANK.label(), Obstacle.UNKNOWN_PAYER_ACCOUNT.label());
+    private static final List<String> SIGNS_OF_A_MOVE =
+            List.of(Obstacle.ASK_FORMER_BANK.label(), Obstacle.BANK_NOT_UPGRADED.label(), Obstacle.UNKNOWN_PAYER_ACCOUNT.label());
 
     interface Question {
         /// One for each row that was asked about.
@@ -31,7 +30,7 @@ record FormerBanks(Map<Integer, BankGateway> gateways) {
     record Found(int bank, Said said) {}
 
     static boolean mayKnowBetter(Answer answer) {
-        return answer.status() == Status.INVALID && SIGNS_OF_A_MOVE.contains(answer.reason());
+        return answer.status() == Status.INVALID && SIGNS_OF_A_MOVE.stream().anyMatch(answer.reason()::startsWith);
     }
 
     /// By position, for the rows that some bank other than `asked` has a word on.

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import org.jspecify.annotations.Nullable;
 
 /// Prints the rows of `submit`, and counts their answers.
 final class TransferTable {
@@ -17,6 +18,7 @@ final class TransferTable {
     private final Map<Long, BitSet> appliedByHeight = new HashMap<>();
     private final PaymentFile transfers;
     private final boolean isDryRun;
+    private final @Nullable RepeatedIds rehearsed;
     private boolean isAllCertified = true;
     private boolean isAnyOpen;
 
@@ -24,6 +26,7 @@ final class TransferTable {
         table = new AnswerTable(certificate, "id", "from", "to", "amount");
         this.transfers = transfers;
         this.isDryRun = isDryRun;
+        rehearsed = isDryRun ? new RepeatedIds(transfers) : null;
     }
 
     /// A row whose id was cancelled to make its rejection final is shown with the reason for that.
@@ -34,7 +37,7 @@ final class TransferTable {
         if (given.status() == Status.CANCELLED && !given.reason().isEmpty()) {
             answer = Answer.uncertified(Status.INVALID, given.reason());
         }
-        if (isCopy(answer)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
+        if (isCopy(answer, row)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
         Order order = transfers.order(row);
         boolean isValid = isDryRun && answer.status().isOpen();
         if (isValid) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
@@ -45,7 +48,8 @@ final class TransferTable {
     }
 
     /// The gateway replays a row that the file has twice, but the money moved only once.
-    private boolean isCopy(Answer answer) {
+    private boolean isCopy(Answer answer, int row) {
+        if (rehearsed != null) return answer.status().isOpen() && rehearsed.repeats(row);
         if (!answer.isApplied()) return false;
         BitSet indexes = appliedByHeight.computeIfAbsent(answer.height(), _ -> new BitSet());
         boolean isCopy = indexes.get(answer.index());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// [Content] have equal ones. What the transaction does not give is empty.
 public record Agent(String bic, String memberId, String otherId) {
     /// Before a bank's name in a member id. Unlike the bare name, that meant nothing else before the bank joined.
-    static final String NAMED = "bank:";
+    private static final String NAMED = "bank:";
 
     public Agent {
         bic = Identifiers.fullBic(Identifiers.compact(Content.normalised(bic)));
@@ -30,12 +30,20 @@ public record Agent(String bic, String memberId, String otherId) {
         return new Agent("", id, "");
     }
 
+    /// What a member id has behind [#NAMED]. Null unless a bank could ever have that name.
+    static @Nullable String bankNamedBy(String id) {
+        if (!id.startsWith(NAMED)) return null;
+        String name = id.substring(NAMED.length());
+        return Names.isBank(name) ? name : null;
+    }
+
     /// The name of the bank that it stands for by its own spelling and the genesis: a founder's name, any bank's
     /// behind [#NAMED], or a founder's BIC. Null if it has none of these.
     @Nullable
     String bankFixedBy(Roster genesis) {
         for (String id : List.of(memberId, otherId)) {
-            if (id.startsWith(NAMED)) return id.substring(NAMED.length());
+            String named = bankNamedBy(id);
+            if (named != null) return named;
             if (genesis.bankNamed(id) != null) return id;
         }
         return genesis.banks().stream()

@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import meridian.client.Status;
+import meridian.protocol.roster.Bank;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps a bank from paying or rejecting what another may pay.
 ///
@@ -20,6 +23,7 @@ final class AgentRegister {
     private final LedgerCalls ledger;
     private final Inheritance inheritance;
     private final Map<Agent, Claims.Result> results = new ConcurrentHashMap<>();
+    private volatile @Nullable Bank awaited;
 
     AgentRegister(LedgerCalls ledger, Inheritance inheritance) {
         this.ledger = ledger;
@@ -39,6 +43,14 @@ final class AgentRegister {
                 .thenApply(_ -> instructions.stream()
                         .map(each -> guarded(each, takesId))
                         .toList());
+    }
+
+    /// Says for which bank a transaction waits.
+    Settlement explained(Settlement settlement) {
+        Bank late = awaited;
+        return late != null && settlement.answer().reason().equals(Obstacle.BANK_NOT_UPGRADED.label())
+                ? Settlement.uncertified(Status.INVALID, LateBanks.reasonFor(late))
+                : settlement;
     }
 
     CompletableFuture<Void> decide(Map<Agent, Boolean> isWanted) {
@@ -81,7 +93,7 @@ final class AgentRegister {
                                 .filter(isClaimed)
                                 .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
                                 .toList()) {
-                            done = done.thenCompose(_ -> new Claims(ledger, results).make(some));
+                            done = done.thenCompose(_ -> new Claims(ledger, results, late -> awaited = late).make(some));
                         }
                         return done;
                     });
@@ -93,7 +105,13 @@ final class AgentRegister {
         Claims.Result result = results.get(sent.agent());
         if (result == Claims.Result.WON) return sent.asOwn();
         if (sent.isStandIn()) return sent.withoutAgent();
-        Obstacle why = result == Claims.Result.BLOCKED ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.ASK_FORMER_BANK;
-        return (takesId.test(sent) ? sent.asQuestion(why) : sent).apartFromEarlierTwins();
+        return (takesId.test(sent) ? sent.asQuestion(whyNot(sent.agent(), result)) : sent).apartFromEarlierTwins();
+    }
+
+    private Obstacle whyNot(Agent agent, Claims.@Nullable Result result) {
+        if (result == Claims.Result.BLOCKED) return Obstacle.AGENT_NOT_REGISTERED;
+        if (result == Claims.Result.WAITING) return Obstacle.BANK_NOT_UPGRADED;
+        String fixed = agent.bankFixedBy(ledger.founders());
+        return fixed == null || ledger.knowsOf(fixed) ? Obstacle.ASK_FORMER_BANK : Obstacle.UNKNOWN_PAYER_BANK;
     }
 }

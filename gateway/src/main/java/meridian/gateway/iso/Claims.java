@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.client.Answer;
@@ -36,30 +38,44 @@ final class Claims {
     enum Result {
         WON,
         LOST,
-        /// The bank cannot open its mark, or has frozen or closed it.
-        BLOCKED
+        /// The bank cannot open its mark, or has frozen it.
+        BLOCKED,
+        /// For [LateBanks].
+        WAITING
     }
 
     /// Of one agent: the marks that are tested at each of its rivals, and from which of the bank's own.
-    private record Tests(Mark payer, List<Mark> marks, List<Bank> rivals) {
+    ///
+    /// @param step sets their ids apart from those of the agent's other tests
+    private record Tests(Mark payer, String step, List<Mark> marks, List<Bank> rivals) {
         static Tests first(Agent agent, Mark tester, List<Bank> rivals) {
             return new Tests(
                     tester,
+                    tester.meaning(),
                     Stream.concat(Stream.of(Mark.claiming(agent)), Mark.inheritedBy(agent).stream())
                             .toList(),
                     rivals);
         }
 
         static Tests deciding(Agent agent, List<Bank> rivals) {
-            return new Tests(Mark.claiming(agent), List.of(Mark.claiming(agent)), rivals);
+            Mark own = Mark.claiming(agent);
+            return new Tests(own, own.meaning(), List.of(own), rivals);
+        }
+
+        /// Only once the bank's own mark has been found closed, which shows that they come after its opening.
+        static Tests decidingInstead(Agent agent, Mark tester, List<Bank> rivals) {
+            return new Tests(tester, "closed " + tester.meaning(), List.of(Mark.claiming(agent)), rivals);
         }
     }
 
     private final LedgerCalls ledger;
     private final Map<Agent, Result> results;
+    private final Consumer<Bank> waitingFor;
     private final Set<Mark> closed = ConcurrentHashMap.newKeySet();
 
-    Claims(LedgerCalls ledger, Map<Agent, Result> results) {
+    /// @param waitingFor hears of a bank for which agents are [Result#WAITING]
+    Claims(LedgerCalls ledger, Map<Agent, Result> results, Consumer<Bank> waitingFor) {
+        this.waitingFor = waitingFor;
         this.ledger = ledger;
         this.results = results;
     }
@@ -83,16 +99,44 @@ final class Claims {
             lost.forEach(agent -> results.put(agent, Result.LOST));
             List<Agent> left =
                     agents.stream().filter(agent -> !lost.contains(agent)).toList();
-            return ledger.confirmedRoster().thenCompose(roster -> makeAmong(roster, left));
+            return ledger.confirmedRoster().thenCompose(roster -> notWaiting(roster, left).thenCompose(ready -> makeAmong(roster, ready)));
+        });
+    }
+
+    /// What this bank had at its upgrade never waits, so that no other bank can stop the payments that it made before.
+    private CompletableFuture<List<Agent>> notWaiting(Roster roster, List<Agent> agents) {
+        return Inheritance.thatStoodHere(agents, ledger).thenCompose(old -> {
+            if (old.containsAll(agents)) return CompletableFuture.completedFuture(agents);
+            return LateBanks.in(roster, ledger).thenApply(late -> {
+                if (late.isPresent() && late.get().isEmpty()) return agents;
+                late.ifPresent(banks -> waitingFor.accept(banks.getFirst()));
+                for (Agent agent : agents) {
+                    if (!old.contains(agent)) results.put(agent, late.isPresent() ? Result.WAITING : Result.BLOCKED);
+                }
+                return agents.stream().filter(old::contains).toList();
+            });
         });
     }
 
     private CompletableFuture<Void> makeAmong(Roster roster, List<Agent> agents) {
         return rivalsIn(roster, agents)
-                .thenCompose(rivals -> testFirst(agents, rivals, 0)
-                        .thenCompose(left ->
-                                test(left, agent -> Tests.deciding(agent, requireNonNull(rivals.get(agent))))))
+                .thenCompose(rivals -> testAll(agents, agent -> requireNonNull(rivals.get(agent))))
                 .thenCompose(left -> left.isEmpty() ? CompletableFuture.allOf() : finish(roster, left));
+    }
+
+    private CompletableFuture<List<Agent>> testAll(List<Agent> agents, Function<Agent, List<Bank>> rivals) {
+        return fromTester(agents, (agent, tester) -> Tests.first(agent, tester, rivals.apply(agent)), 0)
+                .thenCompose(left -> test(left, agent -> Tests.deciding(agent, rivals.apply(agent))))
+                .thenCompose(passed -> {
+                    List<Agent> withClosedMark = takeBlocked(agents.stream()
+                            .filter(agent -> closed.contains(Mark.claiming(agent)))
+                            .toList());
+                    return fromTester(
+                                    withClosedMark,
+                                    (agent, tester) -> Tests.decidingInstead(agent, tester, rivals.apply(agent)),
+                                    0)
+                            .thenApply(more -> both(passed, more));
+                });
     }
 
     /// A bank that joins after this look finds the marks open.
@@ -108,9 +152,7 @@ final class Claims {
 
     /// A suspension alone will not do: the agents of a bank that fails are the very ones that move.
     private CompletableFuture<Map<Agent, List<Bank>>> rivalsIn(Roster roster, List<Agent> agents) {
-        List<Bank> others = roster.banks().stream()
-                .filter(other -> other.index() != ledger.bank())
-                .toList();
+        List<Bank> others = ledger.othersIn(roster);
         List<UUID> waivers = others.stream()
                 .filter(Bank::suspended)
                 .flatMap(other -> agents.stream().map(agent -> waiverOf(other, agent)))
@@ -130,12 +172,12 @@ final class Claims {
         return new Mark("false", agent).id("waiver " + other.name());
     }
 
-    private CompletableFuture<List<Agent>> testFirst(
-            List<Agent> agents, Map<Agent, List<Bank>> rivals, int closedBefore) {
+    private CompletableFuture<List<Agent>> fromTester(
+            List<Agent> agents, BiFunction<Agent, Mark, Tests> tests, int closedBefore) {
         Mark tester = Mark.tester(closedBefore);
-        return test(agents, agent -> Tests.first(agent, tester, requireNonNull(rivals.get(agent))))
+        return test(agents, agent -> tests.apply(agent, tester))
                 .thenCompose(passed -> closed.contains(tester)
-                        ? testFirst(takeBlocked(agents), rivals, closedBefore + 1)
+                        ? fromTester(takeBlocked(agents), tests, closedBefore + 1)
                                 .thenApply(more -> both(passed, more))
                         : CompletableFuture.completedFuture(passed));
     }
@@ -182,23 +224,22 @@ final class Claims {
     /// An opening, and then each mark at each rival.
     private void add(Agent agent, Tests tests, String salt, List<Operation> operations) {
         Mark payer = tests.payer;
-        AccountId from = payer.accountAt(ledger.bank());
         operations.add(payer.opening(payer.id(OPEN + salt), ledger.bank()));
         for (Mark mark : tests.marks) {
             long number = mark.accountAt(0).number();
             for (Bank rival : tests.rivals) {
-                UUID id = Mark.claiming(agent).id(payer.meaning() + " " + rival.index() + " " + number + salt);
-                operations.add(new Operation.Transfer(id, from, new AccountId(rival.index(), number), Long.MAX_VALUE));
+                UUID id = Mark.claiming(agent).id(tests.step + " " + rival.index() + " " + number + salt);
+                operations.add(payer.test(id, ledger.bank(), new AccountId(rival.index(), number)));
             }
         }
     }
 
     private Result judge(Agent agent, Tests tests, List<Answer> answers) {
-        if (answers.stream().anyMatch(each -> each.reason().equals("payer_closed"))) closed.add(tests.payer);
-        if (answers.stream().anyMatch(Claims::isAboutThePayer)) return Result.BLOCKED;
+        if (answers.stream().anyMatch(Mark::foundItsPayerClosed)) closed.add(tests.payer);
+        if (answers.stream().anyMatch(Mark::isAboutThePayer)) return Result.BLOCKED;
         Result result = Result.WON;
         for (int i = 0; i < answers.size(); i++) {
-            if (answers.get(i).reason().equals("unknown_payee")) continue;
+            if (Mark.foundNone(answers.get(i))) continue;
             if (!answers.get(i).replayed()) logLoss(agent, tests.rivals.get(i % tests.rivals.size()));
             result = Result.LOST;
         }
@@ -212,9 +253,5 @@ final class Claims {
                         + ", so it may have paid that agent's messages. Only if"
                         + " that mark is false and the bank is suspended, cancel the id " + waiverOf(rival, agent)
                         + " to disregard it");
-    }
-
-    private static boolean isAboutThePayer(Answer test) {
-        return test.reason().equals("unknown_payer") || test.reason().startsWith("payer_");
     }
 }

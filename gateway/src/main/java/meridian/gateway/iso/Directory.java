@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static meridian.gateway.iso.Identifiers.compact;
 import static meridian.gateway.iso.Identifiers.fullBic;
 
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import meridian.gateway.iso.Inheritance.Listing;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /// Says which bank or account an identifier in a message stands for: by the file of changes, by the main file, and by
@@ -22,6 +24,8 @@ public final class Directory {
     public static final String NAME = "directory.csv";
 
     static final String CHANGES = "directory-changes.csv";
+
+    private static final System.Logger LOG = System.getLogger(Directory.class.getName());
 
     private final DirectoryRows rows;
     private final DirectoryRows changes;
@@ -60,7 +64,9 @@ public final class Directory {
                 else listed.put(agent.identifier(), agent.bank());
             }
         }
-        listedBics.forEach((bic, bank) -> bics.put(bic, bankNamed(bank)));
+        // A bank may have joined since the rows were checked. Its name or BIC in a row of another then names neither.
+        listedBics.forEach((bic, bank) -> bics.merge(bic, bankNamed(bank), (own, row) -> own.equals(row) ? own : -1));
+        members.replaceAll((id, bank) -> indexes.containsKey(id) && !id.equals(bank) ? "" : bank);
     }
 
     /// Reads the main file and the changes beside it. Neither need exist.
@@ -95,7 +101,14 @@ public final class Directory {
 
     Directory under(Roster newer) {
         List<Known> known = Known.in(newer);
-        return known.equals(banks) ? this : new Directory(rows, changes, known);
+        if (known.equals(banks)) return this;
+        try {
+            rows.check(NAME, changes, newer, _ -> {});
+            changes.check(CHANGES, DirectoryRows.NONE, newer, _ -> {});
+        } catch (MalformedException e) {
+            LOG.log(Level.ERROR, e.getMessage() + ", so it names no bank until the row is put right");
+        }
+        return new Directory(rows, changes, known);
     }
 
     /// Every bank that the roster or any row, overridden or not, gives an agent.
@@ -127,8 +140,8 @@ public final class Directory {
 
     /// Negative if unknown.
     int bankWithMemberId(String id) {
-        if (id.startsWith(Agent.NAMED)) return bankNamed(id.substring(Agent.NAMED.length()));
-        return bankNamed(members.getOrDefault(id, id));
+        String named = Agent.bankNamedBy(id);
+        return bankNamed(named != null ? named : members.getOrDefault(id, id));
     }
 
     @Nullable

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// Releases before 3.0.0 made no [Claims], and paid at whichever bank the directory gave. So at the upgrade each bank
 /// puts its directory's agents on the ledger, once: a [Mark] for each identifier that has stood for it, and a cancelled
 /// id for each that has stood for another bank, which may never run a gateway again. Both defeat a claim.
+/// Until a bank has done so, it is one of the others' [LateBanks].
 public final class Inheritance {
     /// Of a gateway that no earlier release has run.
     public static final Inheritance NONE = new Inheritance(null);
@@ -81,19 +82,18 @@ public final class Inheritance {
 
     private static CompletableFuture<Boolean> record(List<Listing> listings, Roster roster, LedgerCalls ledger) {
         String name = roster.bank(ledger.bank()).name();
-        List<Operation> notes = listings.stream()
-                .<Operation>map(each -> new Operation.Cancel(
-                        Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE)))
-                .distinct()
-                .toList();
+        Stream<Operation> places = listings.stream()
+                .map(each -> new Operation.Cancel(
+                        Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE)));
+        List<Operation> notes = Stream.concat(LateBanks.awaiting(roster, ledger), places).distinct().toList();
         List<Mark> own = listings.stream()
                 .filter(each -> each.bank.equals(name))
                 .map(each -> Mark.inherited(each.identifier))
                 .distinct()
                 .toList();
         return ledger.certified(notes)
-                .thenCompose(_ -> open(own, "", ledger))
-                .thenCompose(left -> openAgain(left, ledger))
+                .thenCompose(_ -> openAll(own, ledger))
+                .thenCompose(areOpen -> areOpen ? openAll(List.of(LateBanks.RECORDED), ledger) : completedFuture(false))
                 .thenCompose(areOpen -> {
                     if (areOpen) {
                         return ledger.certified(List.of(new Operation.Cancel(RECORDED)))
@@ -107,6 +107,10 @@ public final class Inheritance {
                             name + " may open no more accounts, so it cannot mark its agents; move none of them yet");
                     return completedFuture(false);
                 });
+    }
+
+    private static CompletableFuture<Boolean> openAll(List<Mark> marks, LedgerCalls ledger) {
+        return open(marks, "", ledger).thenCompose(left -> openAgain(left, ledger));
     }
 
     /// A decline is for good, so these need new ids. One goes ahead, so that a bank with no room adds little.

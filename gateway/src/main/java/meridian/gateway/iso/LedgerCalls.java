@@ -57,10 +57,18 @@ final class LedgerCalls {
         return gateway.genesis().roster();
     }
 
+    List<Bank> othersIn(Roster roster) {
+        return roster.banks().stream().filter(other -> other.index() != bank()).toList();
+    }
+
     /// False too while this gateway has yet to learn its bank's name.
     boolean isCalled(String name) {
         Bank named = gateway.roster().bankNamed(name);
         return named != null && named.index() == bank();
+    }
+
+    boolean knowsOf(String bank) {
+        return gateway.roster().bankNamed(bank) != null;
     }
 
     /// As far as this gateway knows. Such a bank can still read.

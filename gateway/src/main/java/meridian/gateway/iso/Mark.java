@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.client.Answer;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -50,6 +51,24 @@ record Mark(String meaning, Agent agent) {
 
     Operation opening(UUID id, int bank) {
         return new Operation.AccountChange(Kind.OPEN, id, accountAt(bank));
+    }
+
+    /// A transfer from it that cannot be covered, whatever others pay in. Its reason says whether the payee exists.
+    Operation test(UUID id, int bank, AccountId payee) {
+        return new Operation.Transfer(id, accountAt(bank), payee, Long.MAX_VALUE);
+    }
+
+    static boolean foundNone(Answer test) {
+        return test.reason().equals("unknown_payee");
+    }
+
+    static boolean foundItsPayerClosed(Answer test) {
+        return test.reason().equals("payer_closed");
+    }
+
+    /// Such a test says nothing of its payee.
+    static boolean isAboutThePayer(Answer test) {
+        return test.reason().equals("unknown_payer") || test.reason().startsWith("payer_");
     }
 
     /// The id of an operation about it, which every gateway of a bank derives alike.

@@ -28,6 +28,8 @@ public enum Obstacle {
     ASK_FORMER_BANK(0, "", false),
     /// This bank cannot make a claim to its debtor's agent.
     AGENT_NOT_REGISTERED(0, "", false),
+    /// Its debtor's agent is new to this bank, and may have been at one of the [LateBanks].
+    BANK_NOT_UPGRADED(0, "", false),
     NOT_YET_DUE(0, "", false),
     CONTROL_SUM_MISMATCH(9, "AM10", false),
     UNKNOWN_PAYER_BANK(10, "DNOR", false),

@@ -64,10 +64,11 @@ public record Settler(
             return gateway.submit(attempt.operations(), own, await, ledger.timeLeft())
                     .thenComposeAsync(attempt::answered, executor);
         };
-        return new AgentRegister(ledger, inheritance)
-                .guarded(instructions, rejecting::submits)
+        var register = new AgentRegister(ledger, inheritance);
+        return register.guarded(instructions, rejecting::submits)
                 .thenCompose(own -> new UnsealedTwins(ledger, own).guarded(rejecting::submits))
                 .thenCompose(guarded -> new Twins(guarded, turn, round).settle())
+                .thenApply(all -> all.stream().map(register::explained).toList())
                 .exceptionallyAsync(
                         failure -> Collections.nCopies(instructions.size(), unavailable(failure)), executor);
     }
@@ -174,6 +175,9 @@ public record Settler(
         private CompletableFuture<Settlement> compare(Instruction instruction, Answer owner) {
             return ledger.operationOf(owner).thenCompose(stored -> {
                 Settlement found = Likeness.judge(instruction, stored, owner, settler.keys);
+                Settlement rejection = Likeness.asFirstReleaseRejected(instruction, stored, owner);
+                if (rejection != null)
+                    return ledger.isOfFirstRelease(owner.height()).thenApply(is -> is ? rejection : found);
                 if (!Likeness.restsOnFirstRelease(found)) return completedFuture(found);
                 return ledger.isOfFirstRelease(owner.height()).thenApply(is -> is ? found : Likeness.UNDECIDED);
             });

@@ -23,6 +23,7 @@ class AgentTest {
         testdeffxxx,  '',       '', $1
         TESTDEFF,     42,       '', $1
         SAVEDEFF,     bank:Oak, '', Oak
+        SAVEDEFF,     bank:123, '', null
         TESTDEFF123,  '',       '', null
         TESTDEFFXXX1, '',       '', null
         SAVEDEFF,     Oak,      '', null

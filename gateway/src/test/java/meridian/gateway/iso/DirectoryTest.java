@@ -13,10 +13,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import meridian.client.UnavailableException;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,24 @@ class DirectoryTest {
         for (int i = 0; i < ROWS; i++) rows.append("account," + numbered(i) + "," + first + "-" + i + "\n");
         file = Files.writeString(dir.resolve(Directory.NAME), rows);
         index = dir.resolve("directory.csv.index");
+    }
+
+    /// A gateway starts from a roster that may lack the bank, so it cannot refuse such a row.
+    @Test
+    void aNameOrBicOfABankThatHasJoinedStandsForNoOtherBank() throws IOException {
+        Files.writeString(file, "type,identifier,target\nmember,Oak,%1$s\nbic,OAKKDEFF,%1$s\n".formatted(first));
+        var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
+        assertEquals(0, directory.under(roster).bankWithMemberId("Oak"));
+        int next = roster.banks().size();
+        PublicKey key = PublicKey.fromHex("ab".repeat(32));
+        Roster joined = roster.with(new Bank(next, "Oak", "OAKKDEFF", List.of(), List.of(), key, null, false, false));
+
+        Directory known = directory.under(joined);
+
+        assertEquals(-1, known.bankWithMemberId("Oak"));
+        assertEquals(-1, known.bankWithBic("OAKKDEFF"));
+        assertEquals(next, known.bankWithMemberId("bank:Oak"));
+        assertThrows(Invalid.class, () -> directory.reload(joined));
     }
 
     @Test

@@ -24,8 +24,12 @@ public final class Names {
         return name;
     }
 
+    public static boolean isBank(String name) {
+        return BANK.matcher(name).matches();
+    }
+
     public static void checkBank(String name) {
-        require(BANK.matcher(name).matches(), "a bank's name is a letter and up to 31 letters, digits or '_'");
+        require(isBank(name), "a bank's name is a letter and up to 31 letters, digits or '_'");
     }
 
     public static void checkNode(String name) {

@@ -13,8 +13,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -22,29 +20,13 @@ import java.util.UUID;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Pacs008;
 import meridian.testkit.http.SmallLedger.Answer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// pacs.008 in and pacs.002 out. Each test has accounts of its own, on one running ledger.
-class IsoApiTest {
+class IsoApiTest extends MessagesOverHttp {
     private static final String IBAN = "DE89370400440532013000";
-    private static SmallLedger ledger;
-    private static Path directory;
-
-    @BeforeAll
-    static void start(@TempDir Path dir) throws Exception {
-        ledger = new SmallLedger(dir);
-        directory = dir.resolve("directory.csv");
-    }
-
-    @AfterAll
-    static void stop() {
-        ledger.close();
-    }
 
     @Test
     void eachOutcomeHasItsStandardCodeAndAResendPaysNothingTwice() throws Exception {
@@ -103,23 +85,23 @@ class IsoApiTest {
 
         assertEquals(
                 200,
-                load("bic,COBADEFF,B02\niban,DE89 3704 0044 0532 0130 00,B02-3\naccount,0042,B01-3\n")
+                reload("bic,COBADEFF,B02\niban,DE89 3704 0044 0532 0130 00,B02-3\naccount,0042,B01-3\n")
                         .status());
         assertEquals(List.of("RJCT CNOR"), statuses(send(early).text()));
         assertEquals(
-                "bad_directory", load("iban,DE88370400440532013000,B02-4\n").field("error"));
-        assertEquals("bad_directory", load("member,B01,B02\n").field("error"));
+                "bad_directory", reload("iban,DE88370400440532013000,B02-4\n").field("error"));
+        assertEquals("bad_directory", reload("member,B01,B02\n").field("error"));
         assertEquals(List.of("ACSC"), statuses(send(late).text()));
 
-        assertEquals(200, load("").status());
+        assertEquals(200, reload("").status());
         assertEquals(List.of("ACSC"), statuses(send(late).text()));
         assertEquals(List.of("RJCT AM05"), statuses(send(named(late, "Another")).text()));
         assertEquals(
                 200,
-                load("bic,COBADEFF,B02\niban," + IBAN + ",B02-4\naccount,0042,B01-3\n")
+                reload("bic,COBADEFF,B02\niban," + IBAN + ",B02-4\naccount,0042,B01-3\n")
                         .status());
         assertEquals(List.of("ACSC"), statuses(send(late).text()));
-        assertEquals(200, load("").status());
+        assertEquals(200, reload("").status());
         assertEquals("993.00", balance("B01-3"));
     }
 
@@ -127,14 +109,14 @@ class IsoApiTest {
     void aDebtorThatMovesToAnotherBankKeepsItsStatusAtTheFirst() throws Exception {
         String paid = transaction(randomUUID(), "B01-15", "B02-15", "1").replace(member("B01"), member("SAVINGS"));
         String unpaid = transaction(randomUUID(), "B01-15", "B02-15", "2").replace(member("B01"), member("SAVINGS"));
-        assertEquals(200, load("member,SAVINGS,B01\n").status());
+        assertEquals(200, reload("member,SAVINGS,B01\n").status());
         assertStatuses(pacs008("moved", paid), "ACSC");
 
-        assertEquals(200, load("member,SAVINGS,B03\n").status());
+        assertEquals(200, reload("member,SAVINGS,B03\n").status());
         assertStatuses(pacs008("moved", paid, unpaid), "ACSC", "PDNG");
         assertStatuses(pacs008("moved", unpaid), "PDNG");
         assertStatuses(pacs008("moved", named(paid, "Another")), "RJCT AM05");
-        assertEquals(200, load("").status());
+        assertEquals(200, reload("").status());
         assertEquals("999.00", balance("B01-15"));
     }
 
@@ -147,18 +129,18 @@ class IsoApiTest {
                         transaction(cancelledHere, "B03-16", "B02-16", "2"))
                 .replace(member("B03"), member("THRIFT"))
                 .replace(account("B03-16"), account("payer"));
-        assertEquals(200, load("member,THRIFT,B03\naccount,payer,B03-16\n").status());
+        assertEquals(200, reload("member,THRIFT,B03\naccount,payer,B03-16\n").status());
         ledger.awaitServing(GATEWAY);
         assertEquals(
                 List.of("ACSC", "ACSC"),
                 statuses(ledger.asBank("B03", "/v1/pacs.008?timeout_ms=60000", message)
                         .text()));
-        cancel(cancelledHere);
+        cancel("B01", cancelledHere);
 
-        assertEquals(200, load("member,THRIFT,B01\naccount,payer,B01-16\n").status());
+        assertEquals(200, reload("member,THRIFT,B01\naccount,payer,B01-16\n").status());
         assertStatuses(message, "PDNG", "PDNG");
         assertStatuses(message.replace("2027-01-05T", "2999-01-01T"), "PDNG", "PDNG");
-        assertEquals(200, load("").status());
+        assertEquals(200, reload("").status());
         assertStatuses(message, "PDNG", "PDNG");
         assertEquals("1000.00", balance("B01-16"));
     }
@@ -278,7 +260,7 @@ class IsoApiTest {
     @Test
     void aTransactionWhoseIdTheBankCancelledIsRejectedAsCancelled() throws Exception {
         UUID id = randomUUID();
-        cancel(id);
+        cancel("B01", id);
         assertStatuses(pacs008("recalled", transaction(id, "B01-14", "B02-14", "1")), "RJCT DS02");
         assertEquals("1000.00", balance("B01-14"));
     }
@@ -349,7 +331,7 @@ class IsoApiTest {
         assertEquals("999.00", balance("B01-5"));
     }
 
-    private static void assertStatuses(String document, String... expected) throws Exception {
+    private void assertStatuses(String document, String... expected) throws Exception {
         assertEquals(List.of(expected), statuses(send(document).text()));
     }
 
@@ -371,34 +353,7 @@ class IsoApiTest {
                 .replace(account("B02-3"), "<IBAN>" + IBAN + "</IBAN>");
     }
 
-    private static Answer load(String rows) throws Exception {
-        Files.writeString(directory, "type,identifier,target\n" + rows);
-        return ledger.asBank("B01/operate", "/v1/directory/reload", "");
-    }
-
-    private static void cancel(UUID id) throws Exception {
-        ledger.awaitServing(GATEWAY);
-        assertEquals(
-                "cancelled",
-                ledger.asBank("B01", "/v1/transfers/" + id + "/cancel?timeout_ms=60000", "")
-                        .field("status"));
-    }
-
-    private static void change(String kind, String account) throws Exception {
-        ledger.awaitServing(GATEWAY);
-        String body = "{\"kind\":\"%s\",\"id\":\"%s\",\"account\":\"%s\"}".formatted(kind, randomUUID(), account);
-        assertEquals(
-                "applied",
-                ledger.asBank("B02", "/v1/operations?timeout_ms=60000", body).field("status"));
-    }
-
-    private static Answer send(String document) throws Exception {
-        ledger.awaitServing(GATEWAY);
-        return ledger.asBank("B01", "/v1/pacs.008?timeout_ms=60000", document);
-    }
-
-    private static String balance(String account) throws Exception {
-        return ledger.asBank("B01", "/v1/accounts/" + account + "?timeout_ms=60000", null)
-                .field("balance");
+    private Answer send(String document) throws Exception {
+        return post("B01", "/v1/pacs.008", document);
     }
 }

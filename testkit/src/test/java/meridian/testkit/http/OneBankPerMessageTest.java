@@ -22,34 +22,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.testkit.KnownBug;
 import meridian.testkit.http.SmallLedger.Answer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// Whatever the directories say, one bank alone pays or rejects a pacs.008. Each test has an agent and a payee of its
 /// own.
-class OneBankPerMessageTest {
+class OneBankPerMessageTest extends MessagesOverHttp {
     private static final String HELD = "PDNG ask_former_bank";
     private static final String UNKNOWN = "PDNG unknown_payer_bank";
 
-    private static SmallLedger ledger;
-    private static Path directory;
-
-    @BeforeAll
-    static void start(@TempDir Path dir) throws Exception {
-        ledger = new SmallLedger(dir);
-        directory = dir.resolve("directory.csv");
-    }
-
-    @AfterAll
-    static void stop() {
-        ledger.close();
-    }
 
     @Test
     void aBankThatNeverKnewTheFormerOneDoesNotPayAgain() throws Exception {
@@ -155,8 +138,7 @@ class OneBankPerMessageTest {
         assertEquals(List.of("ACSC"), send("B01", message));
 
         load("");
-        assertEquals(
-                "cancelled", post("B03", "/v1/transfers/" + id + "/cancel", "").field("status"));
+        cancel("B03", id);
         assertEquals(List.of(UNKNOWN), send("B03", message));
     }
 
@@ -227,7 +209,7 @@ class OneBankPerMessageTest {
         load("member,MARKED,B03");
         assertEquals(List.of(HELD), send("B03", message));
         assertEquals(List.of("PDNG debtor_moved"), send("B01", message));
-        post("B01", "/v1/transfers/" + id + "/cancel", "");
+        cancel("B01", id);
         assertTrue(send("B01", message).getFirst().startsWith("RJCT"));
         assertEquals(List.of(HELD), send("B03", message));
         assertEquals("1000.00", balance("B02-16"));
@@ -248,12 +230,29 @@ class OneBankPerMessageTest {
     }
 
     @Test
-    @KnownBug("held back by its own closed mark")
     void aBankThatClosesTheMarkOfAnUnfinishedClaimStillPays() throws Exception {
         load("member,Oak,B01");
         change("open", "B01-165712533384875");
         change("close", "B01-165712533384875");
-        assertEquals(List.of("ACSC"), send("B01", message(member("Oak"), 18)), "held back by its own closed mark");
+        String message = message(member("Oak"), 18);
+        assertEquals(List.of("ACSC"), send("B01", message));
+
+        load("member,Oak,B03");
+        assertEquals(List.of(HELD), send("B03", message));
+    }
+
+    /// B03's first tests pass, and its own frozen mark then stops it. B01's mark comes before it goes on.
+    @Test
+    void aClosedMarkWinsNothingOnItsFirstTestsAlone() throws Exception {
+        String message = message(member("RACED"), 19);
+        load("member,RACED,B03");
+        change("open", "B03-219227428830778");
+        change("freeze", "B03-219227428830778");
+        assertEquals(List.of("PDNG agent_not_registered"), send("B03", message));
+
+        change("open", "B01-219227428830778");
+        change("close", "B03-219227428830778");
+        assertEquals(List.of(HELD), send("B03", message));
     }
 
     private static String message(String agent, int payee) {
@@ -268,30 +267,11 @@ class OneBankPerMessageTest {
                         .replace(account("B01-1"), account("payer")));
     }
 
-    private static void load(String rows) throws Exception {
-        Files.writeString(
-                directory, "type,identifier,target\naccount,payer,B01-1\naccount,payer,B03-1\n" + rows + "\n");
-        assertEquals(
-                200, ledger.asBank("B01/operate", "/v1/directory/reload", "").status());
+    private void load(String rows) throws Exception {
+        assertEquals(200, reload("account,payer,B01-1\naccount,payer,B03-1\n" + rows + "\n").status());
     }
 
-    private static void change(String kind, String account) throws Exception {
-        String body = "{\"kind\":\"%s\",\"id\":\"%s\",\"account\":\"%s\"}".formatted(kind, randomUUID(), account);
-        assertEquals(
-                "applied", post(account.substring(0, 3), "/v1/operations", body).field("status"));
-    }
-
-    private static List<String> send(String bank, String message) throws Exception {
+    private List<String> send(String bank, String message) throws Exception {
         return statusesWithReasons(post(bank, "/v1/pacs.008", message).text());
-    }
-
-    private static Answer post(String bank, String path, String body) throws Exception {
-        ledger.awaitServing(GATEWAY);
-        return ledger.asBank(bank, path + "?timeout_ms=60000", body);
-    }
-
-    private static String balance(String account) throws Exception {
-        return ledger.asBank("B02", "/v1/accounts/" + account + "?timeout_ms=60000", null)
-                .field("balance");
     }
 }

@@ -14,34 +14,16 @@ import java.util.List;
 import java.util.UUID;
 import meridian.testkit.KnownBug;
 import meridian.testkit.TestPorts;
-import meridian.transport.process.FolderLock;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 
 /// Marks that are false, and marks that cannot be made. The numbers are those of `docs/formats/gateway.md`.
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class AgentMarksTest {
+class AgentMarksTest extends LiveMessages {
     /// The id by which a bank disregards the marks of B04 for the member id 021000021.
     private static final String WAIVER = "6d61726b-7321-f90f-8311-bff5b0f4d2d5";
-
-    private static LiveCluster cluster;
-    private static Path dir;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        dir = folder;
-        cluster = LiveCluster.ofFour(dir.resolve("cluster"));
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
 
     @Test
     void aFalseMarkIsPassedByNamingTheBankOrOnceItsBankIsSuspendedAndDisregarded() throws Exception {
@@ -88,17 +70,22 @@ class AgentMarksTest {
     @Test
     void noOtherBankPaysWhatNamesOneThatHasYetToJoin() throws Exception {
         assertEquals(
-                "PDNG ask_former_bank",
+                "PDNG unknown_payer_bank",
                 submit("EARLY", "B01", payment(member("EARLY") + "<Othr><Id>bank:Oak</Id></Othr>")));
+    }
+
+    @Test
+    void whatCanNeverNameABankIsAnIdentifierLikeAnyOther() throws Exception {
+        String payment = payment(member("bank:12345"));
+        assertEquals("ACSC", submit("bank:12345", "B01", payment));
+        assertEquals("ACSC", submit("bank:12345", "B03", payment));
+        assertEquals("100000.00", cluster.balance("B03-1"));
     }
 
     @Test
     void aBankThatHadNoRoomAtItsUpgradeMarksItsAgentsOnceItHas() throws Exception {
         enact("set accounts_per_bank 100");
-        cluster.kill("gateway-1");
-        Files.delete(cluster.files().dir().resolve("gateway-1/data/B02").resolve(FolderLock.FORMAT));
-        list("member,OLD,B02\nmember,NEW,B02");
-        cluster.run("start gateway-1").succeeded();
+        upgrade("member,OLD,B02\nmember,NEW,B02", "B02");
         String waiting = payment(member("NEW"));
         assertEquals("PDNG agent_not_registered", submit("NEW", "B02", waiting));
 
@@ -134,24 +121,16 @@ class AgentMarksTest {
             list("member,TAKEN,Oak");
             Files.copy(cluster.files().dir().resolve("directory.csv"), oak.resolve("directory.csv"));
             String atOak = pacs008("taken", early.replace(account("payer"), account("Oak-1")));
-            assertEquals(List.of("RJCT AC02"), statusesWithReasons(Messages.reportOn(joined, dir, atOak)));
+            assertEquals(List.of("RJCT AC02"), statusesWithReasons(reportOn(joined, atOak)));
             assertEquals("PDNG ask_former_bank", submit("TAKEN", "B01", early));
 
             String message = pacs008("joined", transaction(randomUUID(), "Oak-1", "B02-1", "1"));
-            assertEquals(List.of("RJCT AC02"), statusesWithReasons(Messages.reportOn(joined, dir, message)));
+            assertEquals(List.of("RJCT AC02"), statusesWithReasons(reportOn(joined, message)));
         }
     }
 
     private static void runIn(Path folder, String words) throws Exception {
         Launcher.run((Object[]) (words + " --dir " + folder).split(" ", -1)).succeeded();
-    }
-
-    private static void enact(String change) throws Exception {
-        Path proposal = dir.resolve(randomUUID() + ".json");
-        cluster.run("propose " + change + " --out", proposal).succeeded();
-        for (String bank : List.of("B01", "B02", "B03"))
-            cluster.run("approve --bank " + bank, proposal).succeeded();
-        cluster.run("enact", proposal).succeeded();
     }
 
     private static String payment(String agent) {
@@ -164,13 +143,9 @@ class AgentMarksTest {
                 .replace(account("B01-1"), account("payer"));
     }
 
-    private static void list(String rows) throws Exception {
-        Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + rows + "\n");
-    }
-
-    private static String submit(String agent, String bank, String payment) throws Exception {
+    private String submit(String agent, String bank, String payment) throws Exception {
         list("member," + agent + "," + bank + "\naccount,payer," + bank + "-1");
-        return statusesWithReasons(Messages.reportOn(cluster, dir, pacs008("marks", payment)))
+        return statusesWithReasons(reportOn(pacs008("marks", payment)))
                 .getFirst();
     }
 }

@@ -10,32 +10,16 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import meridian.protocol.json.Json;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /// The id that a user holds is the one that pays. Each test has accounts of its own, on one running ledger.
-class HeldIdsTest {
-    private static LiveCluster cluster;
-
-    @BeforeAll
-    static void start(@TempDir Path dir) throws Exception {
-        cluster = LiveCluster.ofFour(dir.resolve("cluster"));
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
-
+class HeldIdsTest extends LiveMessages {
     @Test
     void cancelSpeaksForLinkedTransfersBeforeAndAfterThem() throws Exception {
         String legs = "pay-linked B01-1 B02-1 10.00 B01-1 B03-1 20.00 --id";
@@ -118,7 +102,7 @@ class HeldIdsTest {
     }
 
     @Test
-    void aFileIsNotPaidAgainOrMisreportedWhateverBecomesOfTheDirectory(@TempDir Path dir) throws Exception {
+    void aFileIsNotPaidAgainOrMisreportedWhateverBecomesOfTheDirectory() throws Exception {
         String twin = transaction(randomUUID(), "B01-5", "B02-5", "1")
                 .replaceAll("<UETR>.*</UETR>", "")
                 .replace(member("B01"), member("SAVINGS"))
@@ -138,20 +122,21 @@ class HeldIdsTest {
         assertEquals("100003.00", cluster.balance("B02-5"));
     }
 
-    private static void list(String rows) throws IOException {
-        Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + rows);
-    }
-
     @Test
-    void aRowThatAFileHasTwiceIsAppliedOnce(@TempDir Path dir) throws Exception {
+    void aRowThatAFileHasTwiceIsAppliedOnce() throws Exception {
         String row = randomUUID() + ",B01-3,B02-3,1.00\n";
-        var result =
-                cluster.run("submit", Files.writeString(dir.resolve("twice.csv"), "id,from,to,amount\n" + row + row));
-        result.failedWith("1 applied, 1 conflict");
+        String rows = row + row + row.replace("B01-3", "B03-3");
+        Path file = Files.writeString(dir.resolve("twice.csv"), "id,from,to,amount\n" + rows);
+
+        String rehearsed = cluster.run("submit --dry-run", file).succeeded();
+        assertEquals(
+                List.of("valid", "conflict", "valid"),
+                rehearsed.lines().skip(1).map(line -> line.split(",", -1)[4]).toList());
+        cluster.run("submit", file).failedWith("2 applied, 1 conflict");
     }
 
     @Test
-    void aMessageIsReadFromAPipeAndAFileWithAnAccentUnderCron(@TempDir Path dir) throws Exception {
+    void aMessageIsReadFromAPipeAndAFileWithAnAccentUnderCron() throws Exception {
         Files.writeString(dir.resolve("plain"), pacs008("cron", transaction(randomUUID(), "B01-4", "B02-4", "1")));
         String script = """
                 name=$'\\xc3\\x9cberweisung.xml'

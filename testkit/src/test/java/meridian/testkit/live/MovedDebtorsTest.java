@@ -13,29 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /// `submit` leaves a transaction to the bank that has claimed its debtor. Each test has a debtor and a payee of its
-/// own, both
-/// known by one number.
-class MovedDebtorsTest {
-    private static LiveCluster cluster;
-    private static Path dir;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        dir = folder;
-        cluster = LiveCluster.ofFour(dir.resolve("cluster"));
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
-
+/// own, both known by one number.
+class MovedDebtorsTest extends LiveMessages {
     @Test
     void whatTheFormerBankCallsADuplicateStaysOne() throws Exception {
         String invoice = from(1, randomUUID(), "4");
@@ -121,7 +103,7 @@ class MovedDebtorsTest {
 
         place(7, "B03");
         assertSubmits("ACSC,RJCT AM04", both);
-        Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\nbic,SAVEDEF7,B03\n");
+        list("bic,SAVEDEF7,B03");
         assertSubmits("ACSC,RJCT AM04", both);
         Files.delete(cluster.files().dir().resolve("directory.csv"));
         assertSubmits("ACSC,RJCT AM04", both);
@@ -138,11 +120,8 @@ class MovedDebtorsTest {
         for (int run = 0; run < 2; run++) assertSubmits("PDNG,PDNG", twin(8, "1"), stayed);
     }
 
-    private static void place(int debtor, String bank) throws IOException {
-        Files.writeString(
-                cluster.files().dir().resolve("directory.csv"),
-                "type,identifier,target\nbic,SAVEDEF%d,%s\naccount,payer,%s-%d\n"
-                        .formatted(debtor, bank, bank, debtor));
+    private void place(int debtor, String bank) throws IOException {
+        list("bic,SAVEDEF%d,%s\naccount,payer,%s-%d".formatted(debtor, bank, bank, debtor));
     }
 
     private static String agent(int debtor) {
@@ -159,12 +138,12 @@ class MovedDebtorsTest {
         return from(debtor, randomUUID(), amount).replaceAll("<UETR>.*</UETR>", "<TxId>" + debtor + "</TxId>");
     }
 
-    private static Path write(String... transactions) throws IOException {
+    private Path write(String... transactions) throws IOException {
         return Files.writeString(dir.resolve("message.xml"), pacs008("moved", transactions));
     }
 
-    private static void assertSubmits(String expected, String... transactions) throws Exception {
-        String report = Messages.reportOn(cluster, dir, pacs008("moved", transactions));
+    private void assertSubmits(String expected, String... transactions) throws Exception {
+        String report = reportOn(pacs008("moved", transactions));
         assertEquals(List.of(expected.split(",", -1)), statuses(report));
     }
 }

@@ -14,30 +14,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import meridian.testkit.live.Launcher.Result;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// What was paid is never rejected, in whichever version of the schema it comes again, and its payee can verify it.
-class SchemaVersionsTest {
+class SchemaVersionsTest extends LiveMessages {
     private static final String PARTY = "<Dbtr><Id><OrgId><AnyBIC>TESTDEFF</AnyBIC></OrgId></Id></Dbtr>";
-
-    private static LiveCluster cluster;
-    private static Path dir;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        dir = folder;
-        cluster = LiveCluster.ofFour(dir.resolve("cluster"));
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
 
     @Test
     void renamedElementsAreTheSameContentInTwinsAndCopiesToo() throws Exception {
@@ -123,9 +106,8 @@ class SchemaVersionsTest {
         assertTrue(verified.err().contains("cannot tell"), verified.err());
     }
 
-    private static Result payAndVerify(UUID id, String sent, String payersRows, String received) throws Exception {
-        Files.writeString(
-                cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + payersRows + "\n");
+    private Result payAndVerify(UUID id, String sent, String payersRows, String received) throws Exception {
+        list(payersRows);
         String salt = reportOn(sent).replaceAll("(?s).*<AcctSvcrRef>(.*)</AcctSvcrRef>.*", "$1");
         Path payee = Files.createDirectory(dir.resolve("" + id));
         Files.writeString(
@@ -147,9 +129,5 @@ class SchemaVersionsTest {
 
     private static String in(String version, String message) {
         return message.replace("pacs.008.001.08", "pacs.008.001." + version);
-    }
-
-    private static String reportOn(String message) throws Exception {
-        return Messages.reportOn(cluster, dir, message);
     }
 }

@@ -1,8 +1,6 @@
 package meridian.testkit.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.statuses;
@@ -10,43 +8,21 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import meridian.gateway.iso.Pacs008;
 import meridian.testkit.KnownBug;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// Messages whose ids hold no seal, on the ledger that release 1.0.0 recorded for [CompatibilityTest].
-class UnsealedTransfersTest {
-    private static FileChannel turn;
-    private static LiveCluster cluster;
-    private static Path dir;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        dir = folder;
-        turn = FileChannel.open(CompatibilityTest.PORTS_LOCK, CREATE, WRITE);
-        var _ = turn.lock();
-        cluster = LiveCluster.reopen(
-                CompatibilityTest.unpack(CompatibilityTest.ARCHIVE, dir).dir());
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        try (var _ = turn) {
-            cluster.close();
-        }
+class UnsealedTransfersTest extends LiveMessages {
+    @Override
+    LiveCluster open() throws Exception {
+        return LiveCluster.reopen(unpack(CompatibilityTest.ARCHIVE));
     }
 
     @Test
@@ -60,8 +36,7 @@ class UnsealedTransfersTest {
 
     @Test
     void whatTheFirstReleasePaidIsNotRejectedOnceItsPayeeHasMoved() throws Exception {
-        Files.writeString(
-                cluster.files().dir().resolve("directory.csv"), "type,identifier,target\naccount,payee,B02-9\n");
+        list("account,payee,B02-9");
         String old = transaction(CompatibilityTest.PAID, "B01-1", "B02-9", "1250");
 
         assertEquals(List.of("PDNG"), submit(pacs008("old", old.replace("B02-9", "payee"))));
@@ -109,7 +84,7 @@ class UnsealedTransfersTest {
     }
 
     /// Pays 7.00 as release 1.0.0 did, under the id of one twin.
-    private static void payAtPlace(int place, String messageId, String from) throws Exception {
+    private void payAtPlace(int place, String messageId, String from) throws Exception {
         String message =
                 pacs008(messageId, Collections.nCopies(place, twin(from, "7")).toArray(String[]::new));
         var twins = Pacs008.read(new ByteArrayInputStream(message.getBytes(UTF_8)), place)
@@ -126,7 +101,7 @@ class UnsealedTransfersTest {
         return transaction(randomUUID(), from, "B02-3", amount).replaceAll("<UETR>.*</UETR>", "");
     }
 
-    private static List<String> submit(String message) throws Exception {
-        return statuses(Messages.reportOn(cluster, dir, message));
+    private List<String> submit(String message) throws Exception {
+        return statuses(reportOn(message));
     }
 }

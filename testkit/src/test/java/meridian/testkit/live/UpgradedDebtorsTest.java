@@ -1,7 +1,5 @@
 package meridian.testkit.live;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
@@ -10,45 +8,32 @@ import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import meridian.cli.cluster.Cluster;
 import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// What release 2.0.0 may have paid at one bank, no other pays or rejects. B03's gateway comes through the upgrade with
 /// an empty folder, so it marks nothing and remembers nothing.
-class UpgradedDebtorsTest {
+class UpgradedDebtorsTest extends LiveMessages {
     private static final String ACCOUNTS = """
-            type,identifier,target
             account,payer,B01-1
             account,payer,B02-1
             account,payer,B03-2
             account,payer,B04-1
             """;
 
-    private static FileChannel turn;
-    private static LiveCluster cluster;
-    private static Path dir;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        dir = folder;
-        turn = FileChannel.open(CompatibilityTest.PORTS_LOCK, CREATE, WRITE);
-        var _ = turn.lock();
-        Cluster old = CompatibilityTest.unpack(Path.of("src/test/fixtures/2.0.0.zip"), dir);
-        DurableFiles.deleteTree(old.dir().resolve("gateway-1/data/B03"));
-        Files.writeString(old.dir().resolve("directory.csv"), ACCOUNTS + """
+    @Override
+    LiveCluster open() throws Exception {
+        Path old = unpack(Path.of("src/test/fixtures/2.0.0.zip"));
+        DurableFiles.deleteTree(old.resolve("gateway-1/data/B03"));
+        Files.writeString(old.resolve("directory.csv"), "type,identifier,target\n" + ACCOUNTS + """
                 bic,AAAADEFF,B01
                 bic,BBBBDEFF,B03
                 bic,CCCCDEFF,B01
@@ -59,24 +44,21 @@ class UpgradedDebtorsTest {
                 bic,HHHHDEFF,B01
                 bic,IIIIDEFF,B01
                 """);
-        Files.writeString(old.dir().resolve("directory-changes.csv"), """
+        Files.writeString(old.resolve("directory-changes.csv"), """
                 type,identifier,target
                 bic,CCCCDEFF,B04
                 bic,DDDDDEFF,B01
                 bic,DDDDDEFF,B04
                 bic,EEEEDEFF123,B04
                 """);
-        cluster = LiveCluster.reopen(old.dir());
-        Files.delete(old.dir().resolve("directory-changes.csv"));
-        // B01's first claim waits for its marks.
-        assertEquals(List.of("ACSC"), submit("B01", bic("FFFFDEFF"), randomUUID()));
+        return LiveCluster.reopen(old);
     }
 
-    @AfterAll
-    static void stop() throws IOException {
-        try (var _ = turn) {
-            cluster.close();
-        }
+    @BeforeAll
+    void awaitMarks() throws Exception {
+        Files.delete(cluster.files().dir().resolve("directory-changes.csv"));
+        // B01's first claim waits for its marks.
+        assertEquals(List.of("ACSC"), submit("B01", bic("FFFFDEFF"), randomUUID()));
     }
 
     @ParameterizedTest
@@ -128,12 +110,12 @@ class UpgradedDebtorsTest {
         return "<BICFI>" + bic + "</BICFI>";
     }
 
-    private static List<String> submit(String bank, String agent, UUID id) throws Exception {
+    private List<String> submit(String bank, String agent, UUID id) throws Exception {
         String bic = agent.substring("<BICFI>".length(), agent.indexOf("</"));
-        Files.writeString(cluster.files().dir().resolve("directory.csv"), ACCOUNTS + "bic," + bic + "," + bank + "\n");
+        list(ACCOUNTS + "bic," + bic + "," + bank);
         String payment = transaction(id, "B01-1", "B02-2", "1250")
                 .replace(member("B01"), agent)
                 .replace(account("B01-1"), account("payer"));
-        return statusesWithReasons(Messages.reportOn(cluster, dir, pacs008("upgraded", payment)));
+        return statusesWithReasons(reportOn(pacs008("upgraded", payment)));
     }
 }
