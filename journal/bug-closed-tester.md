@@ -13,6 +13,4 @@
 
 **Cost.** For each closed tester, a new agent waits for one more certificate and adds one more set of declined transfers.
 
-**Still open.** A bank that closes an agent's own mark before the claim is finished can never finish it, and the mark defeats every other bank.
-Nothing is paid, and the agent must name its bank. The deciding tests would have to come from the tester, after a proof that the mark exists. That was not tried.
-`OneBankPerMessageTest.aBankThatClosesTheMarkOfAnUnfinishedClaimStillPays` is a known bug.
+A closed mark of the agent itself is [another bug](bug-closed-mark.md).

@@ -28,6 +28,9 @@ its agents are the ones that move.
 
 **Test.** `AgentMarksTest` and `AgentTest`.
 
+A later look found no small cure either. Ignoring a mark that has no victory behind it, or no payment, fails since a liar can make both. Claiming every listed agent when its row is loaded only
+makes it a race, as the liar may mark any BIC in advance, and a mistaken row would then be for good.
+
 **What remains.** Until those two steps are taken, a liar holds back any agent that it marked before its bank claimed it. No money moves wrongly,
 unless the victim disregards a mark that is true.
 `AgentMarksTest.noBankHoldsBackAnothersPayment` is a known bug.

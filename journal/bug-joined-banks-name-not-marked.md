@@ -13,4 +13,4 @@ unlisted BIC. After the upgrade B03 started with the row `member,Oak,B03`, and p
 
 **Cost.** At the upgrade, one cancel at each bank and one account for each bank that has joined.
 
-**Not changed.** A start checks the directory against the roster on file, so it still takes that row, which a reload refuses.
+That a start took the row is [a bug of its own](bug-row-takes-a-joined-banks-name.md).

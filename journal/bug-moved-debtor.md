@@ -42,24 +42,40 @@ It assumes that the banks that settle run this code, that none disregards a true
 
 ## What earlier releases paid
 
-They made no claims. Their directories could not override a bank's name or its BIC in the roster, so step 2 holds for them,
-unless a founder's BIC has changed. For the rest, the only record outside the old blocks is the directories. So each bank's
+They made no claims. Their directories could not override a bank's name or its BIC in the roster, so step 2 holds for a founder's name,
+and for its BIC unless that has changed. It does not hold for a bank that [joined](bug-joined-banks-name-not-marked.md). For the rest, the only record outside the old blocks is the directories. So each bank's
 gateway puts its own on the ledger at the upgrade (`Inheritance`), overridden rows included: a public mark for each
 identifier that stood for it, and a private id for each that stood for another bank. Either defeats a claim. An agent with
 two banks is then settled by neither, and each still answers `ACSC` for what it has paid.
 
-This assumes that the former bank is in the directory with which the new bank's gateway upgrades its folder, or that the former
-bank's gateway upgrades its folder with that row before the new bank claims.
+A bank claims no agent that is new to it [until the others have done so](bug-former-bank-upgrades-late.md). So an old message is safe if
 
-**Still open** is the case in which neither holds, as when the agent moved under 2.0.0 and every directory has forgotten it,
-or the former bank's gateway starts only after the new bank has claimed
+- the new bank's gateway upgraded its folder with the former row in its directory; or
+- the former bank's gateway upgrades its folder with that row, at any time, and the new bank upgraded its own before it listed the agent; or
+- the former bank's gateway has done so before the new bank claims.
+
+**Still open** is the case in which none holds, as when the agent moved under 2.0.0 and every directory has forgotten it
 (`UpgradedDebtorsTest.norDoesItPayIfNoDirectoryHadTheFormerBankAtTheUpgrade`). 2.0.0 would have paid that resend again too.
-Only the former bank's ids and the old blocks know of the payment, and a gateway can ask for neither. An operator can, by
-`export transfers` at a node that has kept those blocks. A cure needs an index of all banks' old ids at the nodes, with proofs of absence,
-or every bank to publish its old ids at the upgrade. Or it holds back every agent that does not name its bank, on every upgraded ledger and
-for ever. So it is a cost and no impossibility, and none of these was built. What an earlier release rejected is likewise final only at that bank.
+What an earlier release rejected is likewise final only at that bank.
 
-**Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `AgentMarksTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
+No rule cures that without reading other banks' old ids, unless it stops payments that work today. Take a transaction T with the id X and an agent A that names no bank, and two pasts.
+
+1. In one, B01 paid T under 2.0.0. Then A moved to B04, and every directory was rewritten.
+2. In the other, A was always at B04, and T is new. B01 paid the same amount between the same accounts at that moment, for another message.
+
+The genesis, the roster, all balances, all directories and all that B04 has stored are equal in both, but for hashes over B01's operation. B01 cannot name A either, since it stored only a salted hash of
+the message. T need have no date, and `CreDtTm` may be new in a resend. B04 must hold T back in the first past, and in the second it must pay as 2.0.0 did. The only thing that tells them apart is
+whether B01 has used X, which is in B01's index and in the old blocks. So every cure is one of three:
+
+| Cure | Its cost |
+|---|---|
+| Every gateway reads and indexes all banks' old ids | A pass over the whole history before the first payment, and 16 bytes an id: by arithmetic 28 GB for each day at 20,000 a second. Lost blocks stop it for good |
+| The nodes certify such an index, or each bank publishes its own | The same bytes at every node, a version of the rules, and proofs of absence |
+| Hold back every agent that does not name its bank | Every program that relies on the directory stops, on every upgraded ledger and for ever |
+
+So it is a cost and no impossibility, and none of these was built. An operator can look for an id by `export transfers`, at a node that has kept those blocks.
+
+**Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `LateBanksTest`, `AgentMarksTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
 
 ## Cost
 
@@ -67,7 +83,7 @@ for ever. So it is a cost and no impossibility, and none of these was built. Wha
 - An agent's first payment waits for three more certificates and some confirmed reads. It adds one account, and up to six declined
   transfers for each other bank. Each later request looks one id up for each agent. A founder's name costs nothing.
 - Every spelling is an agent, so a sender that varies an unlisted member id beside a BIC that is no founder's uses up its bank's accounts.
-- An upgrade adds up to two operations for each agent's row, and one more, at each bank. A branch that is at another bank than
+- An upgrade adds up to two operations for each agent's row, one for each other bank, and two more, at each bank. A branch that is at another bank than
   its head office must then name its bank.
 - A lying bank [can hold back](bug-false-marks.md) an agent that is not yet claimed.
 

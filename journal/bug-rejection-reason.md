@@ -15,6 +15,8 @@ gateway also recognises seals that were made from its key alone.
 
 **Cost.** Members see why a transaction was rejected, as they see why one is declined.
 
-**Still open.** Earlier rejections hold no reason, and can get `DS02`. We first argued that this must stay. An
-independent check showed that a reason which lies in the transaction itself can be worked out again. A secret that is
+**Earlier releases** stored no reason, so a resend gets the cause that the transaction has now. At first that held only for 2.0.0's sealed rejections. Those of 1.0.0 are bare cancels, and came back as `DS02`
+though their cause was still there. Now a bare cancel in a block of 1.0.0 gets that cause too, as 1.0.0 itself answered (`LikenessTest`). That costs one proven header for each such block.
+
+**Still open.** An earlier rejection whose cause has gone is `DS02`, since nothing holds its reason. A secret that is
 in neither file is gone.

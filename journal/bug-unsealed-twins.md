@@ -26,3 +26,8 @@ A second look found no affordable cure either. The search can be kept to transac
 paid under some derived id, but that takes a new index of all its blocks, without which nothing could be paid, and then
 a million hashes for every standing order. Keeping it to messages from before the upgrade misses a file that was made
 again, which is how a twin comes to move. Both were weighed by argument, and not built.
+
+**What any cure must pay.** Take a transaction T with no UETR whose first id is unused, and two pasts. In one, 1.0.0 paid T at some place k up to a million, behind twins that took no id at this bank. In the other it paid
+the same amount between the same accounts under other identifiers, as a standing order does. They differ in one stored id, which is a hash of the identifiers and k. T must be held in the first and paid in the second. Short of
+inverting SHA-256, the only way to learn that a stored id has these identifiers is to try each k. So a complete cure hashes a million places for every such T, and an index of 1.0.0's accounts and amounts can spare that only to
+transactions that repeat none of them. Any smaller bound leaves this test with a larger k. The message that was paid twice is always an altered one: a whole resend has its twins in their places, and no id pays twice.

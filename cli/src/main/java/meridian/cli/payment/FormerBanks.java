@@ -17,8 +17,10 @@ import meridian.gateway.iso.Obstacle;
 record FormerBanks(Map<Integer, BankGateway> gateways) {
     static final FormerBanks NONE = new FormerBanks(Map.of());
 
-    private static final List<String> SIGNS_OF_A_MOVE =
-            List.of(Obstacle.ASK_FORMER_BANK.label(), Obstacle.BANK_NOT_UPGRADED.label(), Obstacle.UNKNOWN_PAYER_ACCOUNT.label());
+    private static final List<String> SIGNS_OF_A_MOVE = List.of(
+            Obstacle.ASK_FORMER_BANK.label(),
+            Obstacle.BANK_NOT_UPGRADED.label(),
+            Obstacle.UNKNOWN_PAYER_ACCOUNT.label());
 
     interface Question {
         /// One for each row that was asked about.

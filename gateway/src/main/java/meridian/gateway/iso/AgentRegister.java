@@ -93,7 +93,8 @@ final class AgentRegister {
                                 .filter(isClaimed)
                                 .gather(Gatherers.windowFixed(CLAIMS_AT_ONCE))
                                 .toList()) {
-                            done = done.thenCompose(_ -> new Claims(ledger, results, late -> awaited = late).make(some));
+                            done = done.thenCompose(
+                                    _ -> new Claims(ledger, results, late -> awaited = late).make(some));
                         }
                         return done;
                     });

@@ -99,7 +99,8 @@ final class Claims {
             lost.forEach(agent -> results.put(agent, Result.LOST));
             List<Agent> left =
                     agents.stream().filter(agent -> !lost.contains(agent)).toList();
-            return ledger.confirmedRoster().thenCompose(roster -> notWaiting(roster, left).thenCompose(ready -> makeAmong(roster, ready)));
+            return ledger.confirmedRoster()
+                    .thenCompose(roster -> notWaiting(roster, left).thenCompose(ready -> makeAmong(roster, ready)));
         });
     }
 

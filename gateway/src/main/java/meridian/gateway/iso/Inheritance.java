@@ -85,7 +85,9 @@ public final class Inheritance {
         Stream<Operation> places = listings.stream()
                 .map(each -> new Operation.Cancel(
                         Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE)));
-        List<Operation> notes = Stream.concat(LateBanks.awaiting(roster, ledger), places).distinct().toList();
+        List<Operation> notes = Stream.concat(LateBanks.awaiting(roster, ledger), places)
+                .distinct()
+                .toList();
         List<Mark> own = listings.stream()
                 .filter(each -> each.bank.equals(name))
                 .map(each -> Mark.inherited(each.identifier))

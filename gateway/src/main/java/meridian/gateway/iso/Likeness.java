@@ -87,7 +87,8 @@ final class Likeness {
         return found.answer().reason().equals(Settlement.CONTENT_NOT_COMPARED);
     }
 
-    /// Release 1.0.0 rejected by a bare cancel, which from any later one is the bank's own. Null unless `stored` is such
+    /// Release 1.0.0 rejected by a bare cancel, which from any later one is the bank's own. Null unless `stored` is
+    /// such
     /// a cancel, and the transaction still has a cause.
     static @Nullable Settlement asFirstReleaseRejected(Instruction sent, Operation stored, Answer outcome) {
         if (!(stored instanceof Operation.Cancel cancel && cancel.reference().isEmpty())) return null;

@@ -41,7 +41,8 @@ abstract class MessagesOverHttp {
     }
 
     void cancel(String bank, UUID id) throws Exception {
-        assertEquals("cancelled", post(bank, "/v1/transfers/" + id + "/cancel", "").field("status"));
+        assertEquals(
+                "cancelled", post(bank, "/v1/transfers/" + id + "/cancel", "").field("status"));
     }
 
     void change(String kind, String account) throws Exception {

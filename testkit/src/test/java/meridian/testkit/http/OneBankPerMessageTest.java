@@ -33,7 +33,6 @@ class OneBankPerMessageTest extends MessagesOverHttp {
     private static final String HELD = "PDNG ask_former_bank";
     private static final String UNKNOWN = "PDNG unknown_payer_bank";
 
-
     @Test
     void aBankThatNeverKnewTheFormerOneDoesNotPayAgain() throws Exception {
         String message = message(member("SAVINGS"), 1);
@@ -268,7 +267,10 @@ class OneBankPerMessageTest extends MessagesOverHttp {
     }
 
     private void load(String rows) throws Exception {
-        assertEquals(200, reload("account,payer,B01-1\naccount,payer,B03-1\n" + rows + "\n").status());
+        assertEquals(
+                200,
+                reload("account,payer,B01-1\naccount,payer,B03-1\n" + rows + "\n")
+                        .status());
     }
 
     private List<String> send(String bank, String message) throws Exception {

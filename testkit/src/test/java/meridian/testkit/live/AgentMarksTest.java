@@ -145,7 +145,6 @@ class AgentMarksTest extends LiveMessages {
 
     private String submit(String agent, String bank, String payment) throws Exception {
         list("member," + agent + "," + bank + "\naccount,payer," + bank + "-1");
-        return statusesWithReasons(reportOn(pacs008("marks", payment)))
-                .getFirst();
+        return statusesWithReasons(reportOn(pacs008("marks", payment))).getFirst();
     }
 }

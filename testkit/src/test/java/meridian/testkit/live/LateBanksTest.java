@@ -41,7 +41,8 @@ class LateBanksTest extends LiveMessages {
         UUID id = randomUUID();
         assertSays(WAITS, send("B03", id, "B02-4", memberId("OTHER")));
         cluster.run("cancel B03", WAIVER).succeeded();
-        LiveCluster.eventually("B03 pays", () -> send("B03", id, "B02-4", memberId("OTHER")).contains("applied"));
+        LiveCluster.eventually(
+                "B03 pays", () -> send("B03", id, "B02-4", memberId("OTHER")).contains("applied"));
     }
 
     @Test
@@ -54,7 +55,9 @@ class LateBanksTest extends LiveMessages {
         assertSays(WAITS, send("B01", paid, "B02-2", memberId("MOVED")));
 
         enact("reinstate B04");
-        LiveCluster.eventually("B04 has marked", () -> !send("B01", paid, "B02-2", memberId("MOVED")).contains(WAITS));
+        LiveCluster.eventually(
+                "B04 has marked",
+                () -> !send("B01", paid, "B02-2", memberId("MOVED")).contains(WAITS));
         assertSays("ask_former_bank", send("B01", paid, "B02-2", memberId("MOVED")));
         assertSays("applied", send("B01", randomUUID(), "B02-3", memberId("NEW")));
         assertEquals("100001.00", cluster.balance("B02-2"));

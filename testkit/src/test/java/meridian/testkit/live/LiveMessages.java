@@ -66,7 +66,8 @@ abstract class LiveMessages {
         Path proposal = dir.resolve(randomUUID() + ".json");
         cluster.run("propose " + change + " --out", proposal).succeeded();
         for (List<String> banks : List.of(List.of("B01", "B02", "B03"), List.of(moreApprovers))) {
-            for (String bank : banks) cluster.run("approve --bank " + bank, proposal).succeeded();
+            for (String bank : banks)
+                cluster.run("approve --bank " + bank, proposal).succeeded();
         }
         cluster.run("enact", proposal).succeeded();
     }
@@ -90,7 +91,9 @@ abstract class LiveMessages {
         String body = """
                 [{"id":"%s","content":"%s","from":"%s-1","to":"%s","amount":"1.00"%s}]
                 """.formatted(id, "ab".repeat(32), bank, to, agent);
-        return cluster.post(bank, "/v1/pacs.008/transactions?timeout_ms=50000", body).json().toString();
+        return cluster.post(bank, "/v1/pacs.008/transactions?timeout_ms=50000", body)
+                .json()
+                .toString();
     }
 
     static String memberId(String id) {

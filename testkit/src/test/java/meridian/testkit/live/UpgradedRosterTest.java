@@ -1,7 +1,6 @@
 package meridian.testkit.live;
 
 import static java.util.UUID.randomUUID;
-import static meridian.testkit.iso.IsoDocuments.member;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
@@ -44,8 +43,7 @@ class UpgradedRosterTest extends LiveMessages {
         String balance = cluster.balance("B02-1");
         enact("suspend B04", "B04");
         LiveCluster.eventually(
-                "B04 knows",
-                () -> send("B04", randomUUID(), "B02-2", "").contains("bank_suspended"));
+                "B04 knows", () -> send("B04", randomUUID(), "B02-2", "").contains("bank_suspended"));
 
         String agent = memberId("OLD");
         assertSays("applied", send("B04", paid, agent));
