@@ -13,8 +13,9 @@ import meridian.transport.process.StartupException;
 
 /// Sets a node's blocks and states aside when a [Departure] has asked for it. The voting key and its record, the
 /// handovers and the evidence stay. The request is removed last, so a start that is cut short is finished by the next.
-final class AbandonedBranch {
+public final class AbandonedBranch {
     private static final System.Logger LOG = System.getLogger(AbandonedBranch.class.getName());
+    private static final String ASIDE = "abandoned-";
 
     private AbandonedBranch() {}
 
@@ -23,12 +24,26 @@ final class AbandonedBranch {
             if (requestsIn(data).isEmpty()) return;
             try (var _ = FolderLock.acquire(data)) {
                 for (Path request : requestsIn(data)) {
-                    moveTo(data, unusedFolder(data));
+                    LOG.log(Level.WARNING, "the abandoned branch is kept in " + moveAside(data, Departure.FOLDERS));
                     DurableFiles.delete(request);
                 }
             }
         } catch (IOException e) {
             throw new StartupException("disk_failed", "cannot set the abandoned branch in " + data + " aside: " + e);
+        }
+    }
+
+    /// Leaves a stopped node as if it were wiped, and returns where its files now are. The folder itself stays, since
+    /// it may be a mount point or a link to one.
+    public static Path setAllAside(Path data) throws IOException {
+        try (var _ = FolderLock.acquire(data);
+                Stream<Path> files = Files.list(data)) {
+            var kept = List.of(FolderLock.FILE_NAME, FolderLock.FORMAT, "lost+found");
+            return moveAside(
+                    data,
+                    files.map(file -> file.getFileName().toString())
+                            .filter(name -> !kept.contains(name) && !name.startsWith(ASIDE))
+                            .toList());
         }
     }
 
@@ -42,15 +57,16 @@ final class AbandonedBranch {
 
     private static Path unusedFolder(Path data) {
         int number = 1;
-        while (Files.exists(data.resolve("abandoned-" + number))) number++;
-        return data.resolve("abandoned-" + number);
+        while (Files.exists(data.resolve(ASIDE + number))) number++;
+        return data.resolve(ASIDE + number);
     }
 
-    private static void moveTo(Path data, Path aside) throws IOException {
+    private static Path moveAside(Path data, List<String> names) throws IOException {
+        Path aside = unusedFolder(data);
         DurableFiles.createFolder(aside);
-        for (String name : Departure.FOLDERS) {
+        for (String name : names) {
             if (Files.exists(data.resolve(name))) DurableFiles.move(data.resolve(name), aside.resolve(name));
         }
-        LOG.log(Level.WARNING, "the abandoned branch is kept in " + aside);
+        return aside;
     }
 }

@@ -3,7 +3,6 @@ package meridian.cli.restart;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -89,7 +88,7 @@ public final class RestartCommand extends CommandGroup {
         }
         if (highestSeen != null && highestSeen < 0) throw new CommandFailure("--highest-seen cannot be negative");
         OptionalLong seen = highestSeen == null ? OptionalLong.empty() : OptionalLong.of(highestSeen);
-        requireStalled(cluster);
+        new Standstill(cluster).require();
         DurableFiles.createFolder(out);
         Withdrawal.holdGateways(cluster, party.allBanks());
         for (OwnBank bank : banks) {
@@ -365,23 +364,6 @@ public final class RestartCommand extends CommandGroup {
             return;
         }
         rehearsal.install(handovers);
-    }
-
-    /// A guard against running the ceremony by mistake.
-    private static void requireStalled(Cluster cluster) throws IOException, InterruptedException {
-        long seen = Withdrawal.heightAt(cluster, cluster.gatewayProcesses());
-        try (var nodes = new OwnNodes(cluster)) {
-            if (nodes.seeProgress() || hasPassed(cluster, seen))
-                throw new CommandFailure(
-                        "the ledger is still advancing, so it needs no restart; see 'meridian status'");
-        }
-    }
-
-    /// The bank's nodes may be down or cut off while its gateways pay through the others.
-    private static boolean hasPassed(Cluster cluster, long seen) throws IOException, InterruptedException {
-        if (seen == 0) return false;
-        Thread.sleep(Duration.ofSeconds(2));
-        return Withdrawal.heightAt(cluster, cluster.gatewayProcesses()) > seen;
     }
 
     private static String summary(Plan plan) {

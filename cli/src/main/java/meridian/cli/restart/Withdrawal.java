@@ -18,6 +18,7 @@ import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnBank;
 import meridian.client.store.EarlyFile;
+import meridian.node.AbandonedBranch;
 import meridian.node.RestartApprovals;
 import meridian.protocol.act.Act;
 import meridian.protocol.crypto.PublicKey;
@@ -30,7 +31,6 @@ import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
 import meridian.transport.process.DurableFiles;
-import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
 /// A bank's first step in a restart: it stops believing the old committee, for good, and hands in what it holds.
@@ -130,12 +130,8 @@ final class Withdrawal {
         report(bank, List.of(), OptionalLong.empty());
         Cluster cluster = bank.cluster();
         new Processes(cluster).stop(bank.nodes());
-        String suffix = ".abandoned-" + Instant.now().getEpochSecond();
-        for (Entry node : bank.nodes()) {
-            setAside(cluster.dataOf(node), suffix);
-            SecretFiles.createFolder(cluster.dataOf(node));
-        }
-        for (Entry gateway : bank.gateways()) setAside(dataOf(gateway, bank), suffix);
+        for (Entry node : bank.nodes()) noteKept(AbandonedBranch.setAllAside(cluster.dataOf(node)));
+        for (Entry gateway : bank.gateways()) setAside(dataOf(gateway, bank));
         forget(bank);
     }
 
@@ -143,10 +139,16 @@ final class Withdrawal {
         return bank.cluster().dataOf(gateway).resolve(bank.name());
     }
 
-    private static void setAside(Path data, String suffix) throws IOException {
+    /// A bank's folder lies inside its gateway's data folder.
+    private static void setAside(Path data) throws IOException {
         if (!Files.exists(data)) return;
-        Path aside = data.resolveSibling(data.getFileName() + suffix);
+        Path aside = data.resolveSibling(
+                data.getFileName() + ".abandoned-" + Instant.now().getEpochSecond());
         DurableFiles.move(data, aside);
+        noteKept(aside);
+    }
+
+    private static void noteKept(Path aside) {
         Terminal.note("The abandoned branch is kept in " + aside);
     }
 
