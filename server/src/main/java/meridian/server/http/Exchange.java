@@ -80,6 +80,7 @@ final class Exchange {
 
     private void chargeExtra(long bytes) {
         party.uploads().take(bytes, System.nanoTime());
+        party.expansions().take(bytes, System.nanoTime());
         take(bytes);
     }
 
@@ -118,17 +119,32 @@ final class Exchange {
         }
         if (!isLarge()) return Handler.start(handler, request);
         request.setThread(party.workers());
-        return CompletableFuture.supplyAsync(() -> handler.handle(request), party.workers())
-                .whenComplete((_, _) -> onStarted.run())
-                .thenCompose(answer -> answer);
+        var started = new CompletableFuture<CompletionStage<Response>>();
+        party.workers().execute(() -> startAtThePace(started, longestWait(patience)));
+        return started.whenComplete((_, _) -> onStarted.run()).thenCompose(answer -> answer);
+    }
+
+    /// On a thread of the party, which stays free for its answers while this waits.
+    private void startAtThePace(CompletableFuture<CompletionStage<Response>> started, Duration longest) {
+        long waitNanos = party.expansions().nanosUntilTokens(System.nanoTime());
+        if (waitNanos == 0) {
+            started.completeAsync(() -> handler.handle(request), Runnable::run);
+        } else if (waitNanos > request.leftOf(longest).toNanos()) {
+            started.completeExceptionally(overloaded("earlier requests have used up its pace"));
+        } else {
+            CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, party.workers())
+                    .execute(() -> startAtThePace(started, longest));
+        }
+    }
+
+    private Duration longestWait(Duration patience) {
+        TimeLimit limit = request.timeLimit();
+        return limit == null || limit.timeout().compareTo(patience) > 0 ? patience : limit.timeout();
     }
 
     private void awaitTurn(Channel channel, Duration patience) {
         Semaphore turns = party.turnsAt(request.route());
-        TimeLimit limit = request.timeLimit();
-        long waitNanos = Math.min(
-                patience.toNanos(),
-                limit == null ? Long.MAX_VALUE : limit.timeout().toNanos());
+        long waitNanos = longestWait(patience).toNanos();
         try {
             if (turns.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
                 turn = turns;

@@ -15,6 +15,7 @@ final class Party {
     private final Quota bytes;
     private final Quota connections;
     private final TokenBucket uploads;
+    private final TokenBucket expansions;
     private final TokenBucket costlyCalls;
     private final long nanosPerSecond;
     private final Map<EventLoop, ThreadShare> threadTime = new ConcurrentHashMap<>();
@@ -30,6 +31,7 @@ final class Party {
             Executor workers) {
         this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
         this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
+        this.expansions = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.nanosPerSecond = nanosPerSecond;
         this.bytes = bytes;
         this.connections = connections;
@@ -48,6 +50,12 @@ final class Party {
     /// Paces its bodies, since all parties pay for the garbage that they make.
     TokenBucket uploads() {
         return uploads;
+    }
+
+    /// The part of [#uploads] that shows only once a body is read. Slower reading comes too late for the bodies that
+    /// are here already, so those wait for this.
+    TokenBucket expansions() {
+        return expansions;
     }
 
     /// The nanoseconds that its requests may take of a thread that all parties share.
