@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.node.hashing.VectorHashing;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
@@ -24,9 +25,14 @@ import meridian.transport.network.TlsNetwork;
 /// A member ends this once the ledger has run for as long as it took to start. Another node ends it once more than f
 /// core and standby nodes have dialled it, which those of a running ledger do at once. Both end it after [#LONGEST].
 /// A member that finds another under a key that it does not know ends it at once, since it needs somebody's blocks.
+/// So may one that is not in touch with a quorum after [#LONGEST_APART], which ends it then.
 final class QuietStart {
     /// Service is owed within 10 s, and the proof of a cheat within 30 s even if the ledger stays down.
     static final Duration LONGEST = Duration.ofSeconds(12);
+
+    /// Members may have moved or handed over in blocks that only other nodes can give. That looks just as if they had
+    /// yet to start, so they get half of the 10 s for that.
+    static final Duration LONGEST_APART = Duration.ofSeconds(5);
 
     private static final System.Logger LOG = System.getLogger(QuietStart.class.getName());
     private static final Duration POLL = Duration.ofMillis(50);
@@ -121,13 +127,26 @@ final class QuietStart {
         boolean isCalled =
                 !hasSeat && callers.get().size() > committees.get().getFirst().faults();
         boolean isOutOfDate = problems.get().values().stream().anyMatch(problem -> problem.startsWith("wrong_key"));
-        if (isCalled || isOutOfDate || elapsed.compareTo(length) >= 0) {
+        boolean isApart = hasSeat
+                && elapsed.compareTo(LONGEST_APART) >= 0
+                && !committees.get().stream().allMatch(this::isInTouchWithAQuorum);
+        if (isCalled || isOutOfDate || isApart || elapsed.compareTo(length) >= 0) {
             LOG.log(Level.INFO, "the quiet start is over");
             isOver = true;
         }
         if (isWanted || !(isOver || hasSeat)) return;
         isWanted = true;
         whenWanted.run();
+    }
+
+    private boolean isInTouchWithAQuorum(Committee committee) {
+        Set<String> unreached = problems.get().keySet();
+        long inTouch = Stream.concat(Stream.of(self), callers.get().stream())
+                .map(Peer.Node::name)
+                .filter(name -> committee.seatOf(name) != Committee.NO_SEAT && !unreached.contains(name))
+                .distinct()
+                .count();
+        return inTouch >= committee.quorum();
     }
 
     private boolean hasSeat(Peer.Node node) {
