@@ -6,11 +6,11 @@
 
 **Cause.** A block counts 50 towards a snapshot, and a small one costs a cold process several times that.
 
-**Fix.** A member also takes a snapshot at the first tick after 4,096 blocks, counted since its last one or since its start. That is about what
-it has between snapshots at 20,000 transfers a second. The weights stay, since state transfer prices by them.
+**Fix.** A member also takes a snapshot at the first tick after 512 blocks, counted since its last one or since its start. It was 4,096 at first, which
+[left a large ledger too slow](bug-slow-after-blackout.md#what-remains). The weights stay, since state transfer prices by them.
 
-**Cost.** An idle member writes a snapshot every 14 minutes, and not every 42.
+**Cost.** An idle member writes a snapshot every 100 s, and not every 42 minutes.
 
-This bounds the replay, and does not bring starved machines within 10 s: `KnownStopsTest` still shows that.
+This bounds the replay, and does not bring starved machines within 10 s: `BlackoutTest` still shows that.
 
 **Test.** `SnapshotScheduleTest.anIdleMemberHasNoMoreBlocksToReplayThanABusyOne`, which failed before.

@@ -54,8 +54,12 @@ It is not closed. These are all the runs of `chaos` that were made, with the lon
 In the misses that we read, members had their state after 3 to 8 s. Then several cold leaders lost their views, at one to three seconds each, and
 a bank's two gateways took it from each other. Neither was changed. `testkit/drills/hosts` needs 32 cores, and was not run.
 
-A ledger of 15 million accounts keeps its spacing, so a light load can leave its members 4,096 small blocks to replay.
-`BlackoutTest.soDoThoseOfALargeLedger` shows that, and is expected to fail.
+A ledger of 15 million accounts kept its spacing, so a light load could leave its members over 4,096 small blocks to replay. They now write at the first tick
+after 512, which is every 8 s under a steady load, as in a burst. `BlackoutTest.soDoThoseOfALargeLedger` failed before and passes. The cost is about three times the snapshot
+writes at 20,000/s, by arithmetic: 75 to 255 MB every 8 s.
+
+That is no whole cure. At 165 blocks a second, a tick and the writing still leave up to about 1,700 blocks, and at the test's 5 ms each those take too long:
+`alsoJustBeforeTheirNextSnapshotIsWritten` is expected to fail. A shorter tick would write more than a burst does, for ever, and was not built.
 
 With three members, three standbys and two watchers started after a blackout, and so no quorum, the watchers had a member's proof of a cheat 14.5 s after the start.
 With all started again, a standby had the cheat's seat after 12.0 s.

@@ -29,9 +29,9 @@ final class SnapshotSchedule {
     /// All members wait together then, so this bounds the replay that a second outage would cost the banks.
     private static final long UNITS_AFTER_OUTAGE = 12;
 
-    /// A small block costs more to replay than its [Work] says. This is about as many as a busy member has between
-    /// snapshots, so an idle one restarts no slower, and no member writes faster.
-    private static final long MEMBERS_MOST_BLOCKS = 4096;
+    /// A small block costs more to replay than its [Work] says. After this many a member writes at the next tick, so
+    /// a light load leaves it hardly more blocks than a burst does, and no member writes faster than in a burst.
+    private static final long MEMBERS_MOST_BLOCKS = 512;
 
     private final long unit;
     private final long leastPart;

@@ -42,7 +42,7 @@ class SnapshotScheduleTest {
         schedule.restored(0, 0);
         int sinceSnapshot = 0;
         for (int block = 1; block <= 30_000; block++) {
-            assertTrue(++sinceSnapshot <= 4096 + 40, "at block " + block);
+            assertTrue(++sinceSnapshot <= 512 + 40, "at block " + block);
             if (!isDue(50L * block, 200L * block)) continue;
             schedule.taken(50L * block);
             sinceSnapshot = 0;

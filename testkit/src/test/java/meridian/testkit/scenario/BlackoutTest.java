@@ -19,25 +19,30 @@ class BlackoutTest {
 
     @Test
     void membersThatShareCoresResumeWithinTenSecondsOfABlackout() {
-        resumeAfterABlackout(USUAL_WORK);
+        resumeAfterABlackout(USUAL_WORK, 20);
     }
 
     /// Twelve times the setting gives a small ledger the spacing that 15 million accounts have.
     @Test
-    @KnownBug("waited 10000 ms")
     void soDoThoseOfALargeLedger() {
-        resumeAfterABlackout(12 * USUAL_WORK);
+        resumeAfterABlackout(12 * USUAL_WORK, 20);
+    }
+
+    @Test
+    @KnownBug("waited 10000 ms")
+    void alsoJustBeforeTheirNextSnapshotIsWritten() {
+        resumeAfterABlackout(12 * USUAL_WORK, 24);
     }
 
     /// On twelve shared cores, cold members took about 5 ms to replay each small block.
-    private static void resumeAfterABlackout(long snapshotWork) {
+    private static void resumeAfterABlackout(long snapshotWork, int afterSeconds) {
         Consortium consortium = Simulation.withSeed(1)
                 .cores(4)
                 .banks(2)
                 .tuned(tuning -> tuning.with(tuning.follower().withSizes(snapshotWork, 1, 16 << 10)))
                 .start();
         var traffic = consortium.startTraffic(100);
-        consortium.runFor(ofSeconds(20));
+        consortium.runFor(ofSeconds(afterSeconds));
         traffic.stop();
         consortium.members().forEach(Host::cutPower);
 
