@@ -10,6 +10,7 @@
 | `SlowLeaderTest` | The count of views became an upper bound, under which an honest leader could have been deposed | No view may end but under a slow leader. The exact count was wrong: a slow leader is now skipped with no change of view |
 | `HandoverTest` | The bound of three trips to the next epoch's first block was split up | The old bound is back, on disks that sync at once. On others three syncs can add a trip, which is no message |
 | `BehindTest` | A member could take batches up to 5 s after it was current | Within 50 ms. The old form asked for the same instant, but a node is current with blocks still to execute: 18 here, which take 5 ms |
+| The overload with 30 banks | Their windows and queues were divided among them | Every seed has full ones, since [the window opens only as fast as certificates come back](bug-steep-overload.md) |
 
 ## Not put back
 
@@ -26,5 +27,3 @@ so every plan warns.
 
 **Voluntary hand-overs.** The 40 swaps of `EpochsTest` get no help. A test that needs 257 epochs still has the consortium restore an allowance that is used up, and
 must: five banks may end only 12 each at once, by the promise that bounds liars, and a member that rests still votes, so nobody pleads.
-
-**The overload with 30 banks** still divides its windows. With full ones it is [an open bug](overload.md), with a test of its own.

@@ -160,7 +160,7 @@ class GatewayBacklogTest {
 
     @Test
     void aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes() {
-        Overload.withFullWindows(37).play();
+        new Overload(37).play();
     }
 
     @Test

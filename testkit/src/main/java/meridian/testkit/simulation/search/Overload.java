@@ -53,15 +53,6 @@ public final class Overload {
     private boolean isOver;
 
     public Overload(long seed) {
-        this(seed, isCrowded(seed));
-    }
-
-    /// Each bank keeps the window that it has among a few, also in a seed with all thirty.
-    public static Overload withFullWindows(long seed) {
-        return new Overload(seed, false);
-    }
-
-    private Overload(long seed, boolean dividesWindows) {
         dice = new Dice(seed).fork().fork().fork();
         isCrowded = isCrowded(seed);
         int replyBytes = (int) dice.scale(32 << 10, 128 << 10);
@@ -70,17 +61,16 @@ public final class Overload {
                 .banks(isCrowded ? ALL_BANKS : 4 + dice.nextInt(5))
                 .sites(1 + dice.nextInt(4))
                 .tuned(tuning -> tuning.with(Tuning.SMALL.follower().withSizes(5_000, 1, replyBytes))
-                        .with(clientSettings(dividesWindows)))
+                        .with(clientSettings()))
                 .found();
         consortium.network().setWeather(Weather.CALM.withQueue((int) dice.scale(64, 1024)));
     }
 
-    /// @param isDivided whether the gateways together can have only as much under way as a few banks
-    private ClientSettings clientSettings(boolean isDivided) {
+    private ClientSettings clientSettings() {
         return ClientSettings.DEFAULT
-                .withMaxBatchOperations(isDivided ? 20 : 40)
-                .withWindowBatches((int) (isDivided ? dice.scale(4, 8) : dice.scale(8, 32)))
-                .withMaxQueuedOperations(isDivided ? 50 : 500);
+                .withMaxBatchOperations(40)
+                .withWindowBatches((int) dice.scale(8, 32))
+                .withMaxQueuedOperations(500);
     }
 
     /// One seed in 20 plays it with a few banks, and one in 40 with all, which takes several times as long.
@@ -97,7 +87,6 @@ public final class Overload {
     }
 
     public void play() {
-
         consortium.nodes().forEach(node -> node.limitCores(1 + dice.nextDouble(2), COSTS));
         consortium.startAll();
         consortium.awaitService();
