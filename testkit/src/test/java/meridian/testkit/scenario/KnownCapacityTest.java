@@ -1,0 +1,140 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.client.ClientSettings;
+import meridian.protocol.operation.Operation;
+import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Payment;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Costs;
+import org.junit.jupiter.api.Test;
+
+/// What still fails when the load is beyond what some machine can take.
+class KnownCapacityTest {
+    /// A real state is seconds old once it has been fetched, so blocks must close the gap. A simulated one is not.
+    private static final long NO_SNAPSHOTS = 1L << 40;
+
+    /// A hundredth of the usual.
+    private static final int QUEUE = 1000;
+
+    /// A member sends 100 MiB/s to those who catch up. Here that and the load are a thousand times less.
+    @Test
+    @KnownBug("it to be level")
+    void aRestartedMemberCatchesUpAtAnyRateThatTheOthersSustain() {
+        restartAMemberUnder(4000);
+    }
+
+    @Test
+    void itDoesAtTheRateOfABurst() {
+        restartAMemberUnder(60);
+    }
+
+    /// For their first five seconds, cold members take ten times as long.
+    @Test
+    @KnownBug("transfers refused")
+    void coldMembersThatShareCoresRefuseNothingOfALoadThatTheySustainOnceWarm() {
+        assertEquals(0, refusalsWhileMembersStartWith(0.1), "transfers refused");
+    }
+
+    @Test
+    void warmOnesDoNot() {
+        assertEquals(0, refusalsWhileMembersStartWith(1), "transfers refused");
+    }
+
+    /// The ledger takes about 100 a second, and the gateway has accepted its whole queue before it could know.
+    @Test
+    @KnownBug("is not served")
+    void aLightLoadIsServedFiveSecondsAfterAnOverloadThatFilledAQueueAtOnce() {
+        assertTrue(isServedAfterABurstOf(QUEUE), "a light load is not served");
+    }
+
+    @Test
+    void itIsAfterASmallerOne() {
+        assertTrue(isServedAfterABurstOf(QUEUE / 5));
+    }
+
+    private static boolean isServedAfterABurstOf(int count) {
+        Consortium consortium = withASmallQueue();
+        limitMembers(consortium, 1, Costs.REAL.scaled(16_000, 1));
+        var _ = pay(consortium.bank(0), count);
+        consortium.runFor(ofSeconds(5));
+        return consortium.runUntil(ofSeconds(1), pay(consortium.bank(0), 1).getFirst()::isCertified);
+    }
+
+    private static long refusalsWhileMembersStartWith(double cores) {
+        Consortium consortium = withASmallQueue();
+        Costs costs = Costs.REAL.scaled(2000, 1);
+        limitMembers(consortium, cores, costs);
+        var payments = new ArrayList<Payment>();
+        for (int tick = 0; tick < 50; tick++) {
+            payments.addAll(pay(consortium.bank(0), 20));
+            consortium.runFor(ofMillis(100));
+        }
+        limitMembers(consortium, 1, costs);
+        consortium.await("every first answer", () -> payments.stream().allMatch(Payment::isAnswered));
+        return payments.stream().filter(payment -> !payment.isCertified()).count();
+    }
+
+    private static Consortium withASmallQueue() {
+        return Simulation.withSeed(1)
+                .cores(4)
+                .banks(2)
+                .tuned(tuning -> tuning.with(
+                        ClientSettings.DEFAULT.withMaxBatchOperations(40).withMaxQueuedOperations(QUEUE)))
+                .start();
+    }
+
+    private static void limitMembers(Consortium consortium, double cores, Costs costs) {
+        consortium.members().forEach(member -> member.limitCores(cores, costs));
+    }
+
+    private static void restartAMemberUnder(int perSecond) {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(4)
+                .banks(2)
+                .tuned(tuning -> tuning.with(withBulkPace(tuning.follower(), 100 << 10)))
+                .start();
+        SimNode member = consortium.members().getLast();
+        payForEver(consortium, perSecond);
+        member.kill();
+        consortium.runFor(ofSeconds(5));
+        member.start();
+
+        consortium.within(ofSeconds(15)).await("it to be level", () -> member.height() >= consortium.height() - 2);
+    }
+
+    private static FollowerSettings withBulkPace(FollowerSettings usual, long bytesPerSecond) {
+        return new FollowerSettings(
+                usual.storage(),
+                NO_SNAPSHOTS,
+                usual.chunkLevel(),
+                usual.replyBytes(),
+                usual.relayPause(),
+                usual.patience(),
+                bytesPerSecond,
+                usual.backfillBytesPerSecond());
+    }
+
+    private static void payForEver(Consortium consortium, int perSecond) {
+        var _ = pay(consortium.bank(0), perSecond / 10);
+        consortium.after(ofMillis(100), () -> payForEver(consortium, perSecond));
+    }
+
+    private static List<Payment> pay(SimBank bank, int count) {
+        return bank.submit(Stream.generate(() -> new Operation.Transfer(
+                        bank.newId(), bank.account(0).id(), bank.account(1).id(), 1))
+                .limit(count)
+                .toList());
+    }
+}
