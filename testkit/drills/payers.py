@@ -1,6 +1,7 @@
 """Open-loop load through each bank's own gateway, sent as docs/api.md tells a bank to, with its own books."""
 import http.client
 import json
+import queue
 import random
 import threading
 import time
@@ -13,6 +14,7 @@ from banks import ACCOUNTS
 
 TICK_S = 0.1
 GIVE_UP_S = 120
+OPEN = ("pending", "refused", "unknown", "unanswered")
 
 
 class Payers:
@@ -20,12 +22,14 @@ class Payers:
         self.per_array = round(rate * TICK_S / len(banks))
         self.banks, self.payees = list(banks), list(payees)
         self.counts, self.refusals, self.moved_cents = Counter(), Counter(), Counter()
-        self.longest_wait_s = 0
-        self.lock, self.stopping = threading.Lock(), threading.Event()
+        self.longest_wait_s, self.longest_wait = 0, ""
+        self.answers, self.stopping = queue.SimpleQueue(), threading.Event()
         self.senders = ThreadPoolExecutor(1024)
         self.began = time.monotonic()
         self.clock = threading.Thread(target=self.offer, daemon=True)
         self.clock.start()
+        self.bookkeeper = threading.Thread(target=self.keep_books, daemon=True)
+        self.bookkeeper.start()
 
     def stop(self):
         """Returns the seconds for which load was offered, once all of it is answered."""
@@ -33,6 +37,8 @@ class Payers:
         self.clock.join()
         seconds = time.monotonic() - self.began
         self.senders.shutdown()
+        self.answers.put(None)
+        self.bookkeeper.join()
         return seconds
 
     def offer(self):
@@ -51,19 +57,28 @@ class Payers:
 
     def settle(self, bank, transfers, due):
         """Whatever has no certified outcome goes again, with the same ids, to the gateway that now writes."""
+        story = f"{bank.name}'s, due at {due - self.began:.0f} s and sent at {time.monotonic() - self.began:.0f} s"
         while transfers and time.monotonic() - due < GIVE_UP_S:
-            statuses = self.post(bank.gateway(), transfers)
-            with self.lock:
-                self.counts.update(statuses)
-                self.longest_wait_s = max(self.longest_wait_s, time.monotonic() - due)
-                for transfer, status in zip(transfers, statuses, strict=True):
-                    if status == "applied":
-                        cents = int(transfer["amount"][2:])
-                        self.moved_cents[transfer["from"]] -= cents
-                        self.moved_cents[transfer["to"]] += cents
-            transfers = [t for t, status in zip(transfers, statuses) if status in ("pending", "refused", "unknown",  "unanswered")]
+            outcomes = self.post(bank.gateway(), transfers)
+            self.answers.put((transfers, outcomes, due, time.monotonic(), story))
+            transfers = [t for t, outcome in zip(transfers, outcomes) if outcome["status"] in OPEN]
             if transfers:
                 time.sleep(0.5)
+
+    def keep_books(self):
+        """On one thread. Senders that took turns at a lock would fall behind the load, and time their own queue."""
+        for transfers, outcomes, due, answered, story in iter(self.answers.get, None):
+            second = int(answered - self.began)
+            self.counts.update(outcome["status"] for outcome in outcomes)
+            if answered - due > self.longest_wait_s:
+                self.longest_wait_s, self.longest_wait = answered - due, story
+            for transfer, outcome in zip(transfers, outcomes, strict=True):
+                if outcome["status"] == "applied":
+                    cents = int(transfer["amount"][2:])
+                    self.moved_cents[transfer["from"]] -= cents
+                    self.moved_cents[transfer["to"]] += cents
+                elif outcome["status"] in ("refused", "unknown"):
+                    self.refusals[f"{outcome['reason']} at {second} s"] += 1
 
     def post(self, gateway, transfers):
         connection = http.client.HTTPConnection(urlsplit(gateway["url"]).netloc, timeout=30)
@@ -71,12 +86,8 @@ class Payers:
             connection.request("POST", "/v1/transfers", json.dumps(transfers), {"Authorization": "Bearer " + gateway["token"]})
             reply = connection.getresponse()
             body = json.load(reply)
-            outcomes = body if reply.status == 200 else [{"status": "refused", "reason": body["error"]}] * len(transfers)
-            with self.lock:
-                second = int(time.monotonic() - self.began)
-                self.refusals.update(f"{outcome['reason']} at {second} s" for outcome in outcomes if outcome["status"] in ("refused", "unknown"))
-            return [outcome["status"] for outcome in outcomes]
+            return body if reply.status == 200 else [{"status": "refused", "reason": body["error"]}] * len(transfers)
         except (OSError, http.client.HTTPException):
-            return ["unanswered"] * len(transfers)
+            return [{"status": "unanswered"}] * len(transfers)
         finally:
             connection.close()
