@@ -25,6 +25,7 @@ class QuietStartTest {
     private static final long START_MILLIS = 1_000_000;
     private static final Peer.Node A = new Peer.Node("a");
     private static final Peer.Node B = new Peer.Node("b");
+    private static final Peer.Node C = new Peer.Node("c");
     private static final Peer.Node STANDBY = new Peer.Node("standby");
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -38,7 +39,7 @@ class QuietStartTest {
         assertEquals(1, wanted);
         member.certified(START_MILLIS - 1, ofSeconds(1));
         member.certified(START_MILLIS + 3000, ofSeconds(3));
-        callers.addAll(Set.of(B, STANDBY));
+        callers.addAll(Set.of(B, C, STANDBY));
         member.look(ofMillis(5900));
         assertTrue(member.mayDial(B));
         assertFalse(member.mayDial(STANDBY));
@@ -81,6 +82,27 @@ class QuietStartTest {
 
         member.heed(() -> Map.of("b", "wrong_key: that is not the key of b"));
         member.look(ofSeconds(1));
+        assertTrue(member.mayDial(STANDBY));
+    }
+
+    @Test
+    void aMemberThatHasMissedTheMovesOfOthersDialsEveryoneInTimeForService() {
+        QuietStart member = started(A);
+        callers.addAll(Set.of(B, C));
+        member.heed(() -> Map.of("b", "unreachable: refused", "c", "unreachable: refused"));
+        member.look(ofSeconds(4));
+        assertFalse(member.mayDial(STANDBY));
+
+        member.look(ofSeconds(5));
+        assertTrue(member.mayDial(STANDBY));
+    }
+
+    @Test
+    void soDoesOneThatHasMissedAHandoverAndWaitsForAFormerMember() {
+        QuietStart member = started(A);
+        callers.addAll(Set.of(B, STANDBY));
+        member.look(ofSeconds(5));
+
         assertTrue(member.mayDial(STANDBY));
     }
 
