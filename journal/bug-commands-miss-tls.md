@@ -8,6 +8,6 @@
 
 **Fix.** Where a process's settings have TLS, commands take its address from there and trust exactly its certificate. A rotation revokes nothing while a gateway's process runs and has not answered.
 
-**Test.** `OwnTlsTest` and `RunAgainTest.aRotationRevokesNothingWhileARunningGatewayHasNotHeardOfIt`.
+**Test.** `OwnSettingsTest` and `RunAgainTest.aRotationRevokesNothingWhileARunningGatewayHasNotHeardOfIt`.
 
 **Cost.** Each command reads the settings of the folder's processes.

@@ -31,6 +31,7 @@ public final class GatewayMain {
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
             Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(process));
+            return settings.http().certificate();
         });
     }
 

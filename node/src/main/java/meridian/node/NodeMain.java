@@ -40,6 +40,7 @@ public final class NodeMain {
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
             start(settings, genesis, ports.apply(settings, genesis));
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
+            return settings.http().certificate();
         });
     }
 

@@ -51,7 +51,7 @@ public record Cluster(Path dir, ClusterFile file) {
                 throw new CommandFailure(path + " has version " + file.version() + ", and this release reads version "
                         + ClusterFile.VERSION);
             }
-            return new Cluster(dir.toRealPath(), file.withEach(entry -> OwnTls.located(dir, entry)));
+            return new Cluster(dir.toRealPath(), file.withEach(entry -> OwnSettings.located(dir, entry)));
         } catch (JacksonException e) {
             throw new CommandFailure(path + " is damaged: " + e.getOriginalMessage(), e);
         }
@@ -176,13 +176,13 @@ public record Cluster(Path dir, ClusterFile file) {
         return folderOf(process).resolve("log");
     }
 
-    /// A process creates it once it takes calls.
+    /// A process creates it once it takes calls, with the certificate that it serves.
     Path listeningFileOf(Entry process) {
         return folderOf(process).resolve("listening");
     }
 
     public Path dataOf(Entry process) {
-        return dir.resolve(process.data());
+        return OwnSettings.dataOf(settingsOf(process)).orElseGet(() -> dir.resolve(process.data()));
     }
 
     private static Entry named(List<Entry> entries, String name, String what) {

@@ -30,13 +30,13 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /// One self-signed certificate for all the HTTP servers of a sandbox on several hosts, since off loopback they need
 /// TLS.
-final class HttpCertificate {
+public final class HttpCertificate {
     private static final X500Name SUBJECT = new X500Name("CN=Meridian sandbox");
     private static final Duration VALID_EITHER_WAY = Duration.ofDays(365);
 
     private HttpCertificate() {}
 
-    static void create(List<String> hosts, Path certificateFile, Path keyFile) throws IOException {
+    public static void create(List<String> hosts, Path certificateFile, Path keyFile) throws IOException {
         try {
             var generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));

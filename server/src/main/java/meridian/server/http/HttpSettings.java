@@ -1,6 +1,8 @@
 package meridian.server.http;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.server.process.SettingsFile;
@@ -24,6 +26,17 @@ public record HttpSettings(Address listen, @Nullable Tls tls) {
     /// @throws StartupException if a server could not work with these settings
     public void check() {
         var _ = identity();
+    }
+
+    /// The server's own certificate in DER, or no bytes without TLS.
+    public byte[] certificate() {
+        try {
+            return tls == null
+                    ? new byte[0]
+                    : PemFiles.chain(tls.certificate).getFirst().getEncoded();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new StartupException("bad_tls_files", "cannot read tls_certificate: " + e);
+        }
     }
 
     @Nullable

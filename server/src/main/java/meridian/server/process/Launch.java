@@ -3,7 +3,7 @@ package meridian.server.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
@@ -13,20 +13,22 @@ import org.jspecify.annotations.Nullable;
 /// @param data replaces the data folder that the settings name
 public record Launch(Path settings, @Nullable Path data) {
     /// The whole life of a server's `main`. It never returns: the process ends by a signal or through [Fatal].
-    public static void serve(String[] arguments, Consumer<Launch> start) throws InterruptedException {
+    ///
+    /// @param start returns the certificate with which it now takes calls, or no bytes
+    public static void serve(String[] arguments, Function<Launch, byte[]> start) throws InterruptedException {
         JsonLog.install("starting");
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
-        start.accept(parse(arguments));
-        announceListening();
+        announceListening(start.apply(parse(arguments)));
         HeapToucher.start();
         Thread.currentThread().join();
     }
 
-    /// Creates the file that `-Dmeridian.listening` names, for a launcher that waits.
-    private static void announceListening() {
+    /// Creates the file that `-Dmeridian.listening` names, for a launcher that waits. It holds the certificate that
+    /// the process serves, since the file that the settings name may be renewed while it runs.
+    private static void announceListening(byte[] certificate) {
         String file = System.getProperty("meridian.listening");
         try {
-            if (file != null) Files.writeString(Path.of(file), "");
+            if (file != null) Files.write(Path.of(file), certificate);
         } catch (IOException e) {
             throw new StartupException("disk_failed", "cannot create " + file + ": " + e.getMessage());
         }

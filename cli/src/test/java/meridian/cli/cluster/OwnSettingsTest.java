@@ -13,7 +13,7 @@ import meridian.server.http.HttpSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class OwnTlsTest {
+class OwnSettingsTest {
     @Test
     void aProcessThatWasGivenTlsIsCalledWhereItListens(@TempDir Path dir) throws IOException {
         var entry = new Entry("core-1", "B01", "127.0.0.1", "data", "pid", "http://127.0.0.1:9", "secret");

@@ -1,0 +1,11 @@
+# The restart ceremony ignored the setting `data`
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** Two banks kept their nodes' data on another disk. Each reported height 0 from a whole disk, its real voting key was not destroyed, every step exited with 0, and the ledger never resumed.
+
+**Cause.** The ceremony and the launcher's choice of a heap took the folder from `cluster.json`, which has it as it was at the creation. The process goes by its settings.
+
+**Fix.** `Cluster.dataOf`, which all of them use, reads the process's settings. It fails if they cannot be read, since a guess could name an old copy.
+
+**Test.** `EditedSettingsTest.aRestartReportHoldsWhatIsInTheDataFolderThatTheSettingsName`.

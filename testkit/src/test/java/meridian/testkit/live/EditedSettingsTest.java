@@ -1,0 +1,76 @@
+package meridian.testkit.live;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.cli.layout.HttpCertificate;
+import meridian.protocol.json.Json;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Commands go by a process's own settings, whatever `cluster.json` has said since its creation.
+class EditedSettingsTest {
+    private static final String GATEWAY = "gateway-1";
+    private static final String PAY = "pay B01-1 B02-1 1.00";
+
+    private final Path dir;
+    private final LiveCluster cluster;
+
+    EditedSettingsTest(@TempDir Path dir) throws IOException, InterruptedException {
+        this.dir = dir;
+        cluster = LiveCluster.ofFour(dir.resolve("cluster"));
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void aRestartReportHoldsWhatIsInTheDataFolderThatTheSettingsName() throws Exception {
+        cluster.run(PAY).succeeded();
+        cluster.run("down").succeeded();
+        Path former = cluster.files().dataOf(cluster.files().node("core-1"));
+        Path volume = Files.move(former, dir.resolve("volume"));
+        edit("core-1", settings -> settings.put("data", volume.toString()));
+
+        cluster.run("restart report --bank B01 --out", dir).succeeded();
+
+        var report = Json.parse(Files.readAllBytes(dir.resolve("B01.report.json")));
+        assertTrue(Json.integer(report, "certified_height") > 0, "the report holds no block");
+        assertFalse(Files.exists(former));
+    }
+
+    @Test
+    void aGatewayIsTrustedWhileItsRenewedCertificateWaitsForARestart() throws Exception {
+        Path certificate = dir.resolve("http.pem");
+        Path key = dir.resolve("http.key");
+        HttpCertificate.create(List.of("bank.example"), certificate, key);
+        cluster.run("down", GATEWAY).succeeded();
+        edit(
+                GATEWAY,
+                settings -> settings.withObjectProperty("http")
+                        .put("tls_certificate", certificate.toString())
+                        .put("tls_key", key.toString()));
+        cluster.run("up").succeeded();
+        cluster.run(PAY).succeeded();
+
+        Files.delete(key);
+        HttpCertificate.create(List.of("bank.example"), certificate, key);
+        cluster.run(PAY).succeeded();
+    }
+
+    private void edit(String process, Consumer<ObjectNode> change) throws IOException {
+        Path file = cluster.files().settingsOf(cluster.files().process(process));
+        ObjectNode settings = Json.parse(Files.readAllBytes(file)).asObject();
+        change.accept(settings);
+        Files.write(file, Json.toBytes(settings));
+    }
+}
