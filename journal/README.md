@@ -95,6 +95,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 ## Bugs
 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -114,24 +115,30 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` called a log sound whose newest file was damaged.
 - [backup-asks-only-the-writer](bug-backup-asks-only-the-writer.md): `gateway backup` failed while the listed writer was down.
 - [bad-sector-in-index](bug-bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
+- [bank-admitted-in-lost-blocks](bug-bank-admitted-in-lost-blocks.md): A ceremony overlooked a bank, or a change of key, that it had no block of.
 - [bank-that-joins-pays-again](bug-bank-that-joins-pays-again.md): A pacs.008 is paid again when its debtor's agent moves to a bank that joined later.
 - [banks-share-a-thread](bug-banks-share-a-thread.md): One bank's hung thread held up the other banks of its process.
 - [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder took a bare mount point for its store.
+- [bodies-outrun-their-pace](bug-bodies-outrun-their-pace.md): Bodies that had arrived together outran their bank's pace.
 - [borrowed-spellings](bug-borrowed-spellings.md): A new bank could take over a spelling that named another.
 - [bounds-beyond-a-manifest](bug-bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
 - [branch-paid-twice-after-upgrade](bug-branch-paid-twice-after-upgrade.md): After the upgrade, a branch's new bank paid again what its head office's bank had paid.
-- [call-off-after-new-keys](bug-call-off-after-new-keys.md): A signer cannot be freed by banks that have since replaced their governance keys.
+- [call-off-after-new-keys](bug-call-off-after-new-keys.md): A signer could not be freed by banks that had since replaced their governance keys.
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
 - [cancel-half-runs-another-bank](bug-cancel-half-runs-another-bank.md): A cancel at one bank cut an `account` command short at the others.
+- [cancel-succeeds-with-gateways-held](bug-cancel-succeeds-with-gateways-held.md): `restart cancel` exited with 0 and left the gateways stopped.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
+- [ceremony-ignores-data-setting](bug-ceremony-ignores-data-setting.md): The restart ceremony ignored the setting `data`.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
 - [client-sticks-to-a-401](bug-client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
 - [clients-and-two-gateways](bug-clients-and-two-gateways.md): Clients stayed with a gateway that could not serve them.
 - [clients-loose-ends](bug-clients-loose-ends.md): Four smaller faults of the clients.
+- [closed-mark](bug-closed-mark.md): Closing the mark of an unfinished claim left its agent with no bank.
 - [closed-tester](bug-closed-tester.md): Closing one empty account stopped every new agent of a bank.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
 - [commands-outlast-timeout](bug-commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
+- [commands-stay-at-a-cut-off-gateway](bug-commands-stay-at-a-cut-off-gateway.md): `submit` and `account` stayed at a cut-off gateway while the spare was well.
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
@@ -142,6 +149,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [deleted-history-row-comes-back](bug-deleted-history-row-comes-back.md): A row that was deleted from the agents' history comes back.
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
 - [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
+- [dry-run-repeats](bug-dry-run-repeats.md): A dry run called a repeated row valid.
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
 - [eased-fault-tests](bug-eased-fault-tests.md): Fault tests that had been eased.
 - [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
@@ -156,6 +164,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [flood-drives-out-a-newcomer](bug-flood-drives-out-a-newcomer.md): A flood without a token can delay or drive out a new connection that has one.
 - [flood-hides-a-pair](bug-flood-hides-a-pair.md): A member's flood pushed its own conflicting vote out of every witness.
 - [fork-spoils-logs](bug-fork-spoils-logs.md): A node stored the blocks and handovers of a rival branch.
+- [former-bank-upgrades-late](bug-former-bank-upgrades-late.md): A pacs.008 was paid again while its former bank had yet to upgrade.
 - [founders-gone](bug-founders-gone.md): Once the founding nodes were gone, no empty disk could catch up.
 - [full-window](bug-full-window.md): One lying leader stopped the ledger by filling the 32 MiB.
 - [funding-while-time-is-ahead](bug-funding-while-time-is-ahead.md): No money could be issued while ledger time was over a week ahead.
@@ -179,6 +188,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [joined-banks-name-not-marked](bug-joined-banks-name-not-marked.md): What a bank that joined had paid under 2.0.0 was paid again.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
 - [late-first-answer](bug-late-first-answer.md): `replayed: false` came after the other gateway had given the outcome.
+- [late-letter-counts-a-twin](bug-late-letter-counts-a-twin.md): A late letter of a spare's former self was counted as a third gateway, for ever.
 - [late-restart-signature](bug-late-restart-signature.md): A late signature on a restart forked a ledger that had gone on.
 - [late-watcher-never-prunes](bug-late-watcher-never-prunes.md): A watcher that joined after the genesis never dropped a block.
 - [liars-and-seats](bug-liars-and-seats.md): Liars can evict a member with bad links, and a lying standby can win a seat.
@@ -190,7 +200,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
 - [malformed-errand](bug-malformed-errand.md): A malformed message between two gateways stopped the process.
 - [many-new-agents](bug-many-new-agents.md): A message with thousands of new agents timed out.
+- [marks-of-another-ledger](bug-marks-of-another-ledger.md): A signer's marks did not name their ledger.
 - [metrics-of-other-banks](bug-metrics-of-other-banks.md): One bank's token read every bank's metrics.
+- [mistyped-bank-name](bug-mistyped-bank-name.md): A mistyped `bank:` sent the caller to a former bank that never was.
 - [move-back](bug-move-back.md): `bank move` back from an unreachable address exited 0 and did nothing.
 - [move-own-interface](bug-move-own-interface.md): `bank move` left a node on its old port.
 - [moved-debtor](bug-moved-debtor.md): After a change of the directory a pacs.008 was paid again, or shown with the wrong payee.
@@ -199,8 +211,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [new-after-a-lookup](bug-new-after-a-lookup.md): `replayed: false` came after a lookup had given the outcome.
 - [new-folder-passes-for-upgraded](bug-new-folder-passes-for-upgraded.md): A gateway that was killed at its first start passed for an upgraded one.
 - [new-plan-is-the-refused-one](bug-new-plan-is-the-refused-one.md): After a call-off, the next plan counts as the refused one.
-- [no-ceremony-below-new-keys](bug-no-ceremony-below-new-keys.md): No ceremony can be signed below a third of the banks' new governance keys.
+- [no-ceremony-below-new-keys](bug-no-ceremony-below-new-keys.md): No ceremony could be signed below a third of the banks' new governance keys.
 - [no-room-for-marks](bug-no-room-for-marks.md): A bank with no room for accounts at its upgrade never marked its agents.
+- [no-snapshot-to-fetch](bug-no-snapshot-to-fetch.md): A node that needed a snapshot could wait long for one.
 - [node-key-missing](bug-node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
 - [old-committee-returns](bug-old-committee-returns.md): With `--members-gone`, what the old committee certifies when it returns is void.
 - [old-disk-after-outage](bug-old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
@@ -219,15 +232,18 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [quiet-start-keeps-quorum-apart](bug-quiet-start-keeps-quorum-apart.md): The quiet start kept a returning quorum apart for 12 s.
 - [reads-in-an-outage](bug-reads-in-an-outage.md): What was certified could not be read without a quorum.
 - [refusals-and-signatures-deadlock](bug-refusals-and-signatures-deadlock.md): Honest signatures and refusals of one plan stop the ledger for good.
+- [refused-beside-an-unheard-twin](bug-refused-beside-an-unheard-twin.md): A writer took silence for proof that it was the bank's only gateway.
 - [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.
 - [rejection-reason](bug-rejection-reason.md): A resend of a rejected pacs.008 lost its reason, and a new gateway its salt.
 - [remove-node-on-a-stale-word](bug-remove-node-on-a-stale-word.md): `bank remove-node` believed a node that was behind, and failed on a folder's only node.
 - [removed-node-in-layout](bug-removed-node-in-layout.md): A removed node broke `up` and the restart ceremony.
+- [renewed-certificate](bug-renewed-certificate.md): Commands lost a running process once its certificate was renewed.
 - [reordered-twins-after-move](bug-reordered-twins-after-move.md): After a debtor moves, `submit` pays what the old bank calls a duplicate.
 - [repeated-approval-conflicts](bug-repeated-approval-conflicts.md): Repeating an unsigned approval was a `conflict` once the bank had a treasury key.
 - [repeated-batches](bug-repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
 - [replaced-key-signs-restart](bug-replaced-key-signs-restart.md): A replaced governance key still reported and signed in a restart.
 - [replayed-came-late](bug-replayed-came-late.md): `replayed: false` came after the caller had the outcome.
+- [report-takes-silence-for-a-stall](bug-report-takes-silence-for-a-stall.md): `restart report` took a silent process for a stopped ledger.
 - [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
 - [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
@@ -242,6 +258,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [rotation-after-restore](bug-rotation-after-restore.md): A restore followed by `rotate-node-key` costs an archive its stored segments.
 - [rotation-revokes-copy](bug-rotation-revokes-copy.md): `rotate-key` revoked the key that a gateway still used.
 - [rotation-trusts-settings](bug-rotation-trusts-settings.md): `bank rotate-key` revokes the key that a running gateway uses.
+- [row-takes-a-joined-banks-name](bug-row-takes-a-joined-banks-name.md): A gateway started with a row that gave a joined bank's name to another.
 - [schema-versions](bug-schema-versions.md): A paid pacs.008 was rejected in another version of the schema.
 - [second-report-ignores-gateway](bug-second-report-ignores-gateway.md): A second `restart report` ignored `--gateway-data`.
 - [seeds-miss-the-second-certificate](bug-seeds-miss-the-second-certificate.md): Some seeds of `forks` never reached their second certificate.
@@ -265,6 +282,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [stale-block-index](bug-stale-block-index.md): A node served the blocks of other heights.
 - [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
 - [standby-reaches-few](bug-standby-reaches-few.md): A standby that reached too few members took a seat that worked.
+- [starting-gateway-deposes-the-writer](bug-starting-gateway-deposes-the-writer.md): A gateway that had just started deposed a healthy writer.
 - [starved-watchers-redial](bug-starved-watchers-redial.md): Starved watchers lost their links again and again.
 - [steep-overload](bug-steep-overload.md): A steep overload outlasts its cause.
 - [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
@@ -291,11 +309,14 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [unsealed-twins](bug-unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
 - [up-returns-early](bug-up-returns-early.md): `up` returned while banks were still opening, if one bank of their process was suspended.
 - [upgrade-leaves-paid-message-to-former-bank](bug-upgrade-leaves-paid-message-to-former-bank.md): After the upgrade from 2.0.0, a paid pacs.008 is left to a bank that never paid it.
+- [upgrade-stops-signers-ledger](bug-upgrade-stops-signers-ledger.md): The upgrade stopped a ledger that had run on past an unfinished plan.
 - [upgraded-former-bank-has-no-word](bug-upgraded-former-bank-has-no-word.md): No bank answered for an agent that moved before its first payment since the upgrade.
+- [verify-beside-a-restart](bug-verify-beside-a-restart.md): `verify` accepted a voided receipt in the folder of a bank that had voided it.
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
 - [waiver-drops-true-marks](bug-waiver-drops-true-marks.md): Disregarding one false mark had another agent's pacs.008 paid twice.
 - [watcher-keeps-sealed-history](bug-watcher-keeps-sealed-history.md): A watcher that was restored from an archive's backup kept all its sealed blocks.
+- [watcher-learns-no-epoch](bug-watcher-learns-no-epoch.md): A watcher with no blocks refused the proofs of later epochs.
 - [weightless-opening](bug-weightless-opening.md): An unchecked opening weighed nothing.
 - [wiped-gateway-counts-as-heard](bug-wiped-gateway-counts-as-heard.md): A wiped gateway that was started again counts as heard, and a certificate is voided unasked.
 - [wiped-gateway-waits](bug-wiped-gateway-waits.md): A wiped gateway with no backup and no twin cannot pay until it has rebuilt.
