@@ -79,6 +79,7 @@ class CsvInputTest {
                         "row 3: the column 'state' would be ignored"),
                 arguments("account,,balance\nB01-1,5,1\n", "row 2: the column 2 would be ignored"),
                 arguments("B01-9,5.00\naccount,balance\nB01-1,1\n", "row 1: it looks like data"),
+                arguments("B01-9,5.00,\"two\nlines\"\naccount,balance,#note\n", "row 1: it looks like data"),
                 arguments("account,balance\nB01-1,1\nB01-2,2\nTOTAL,4\n", "row 4: the total 4 is not the sum"),
                 arguments("account,balance\nB01-1,1\nTotal,1\nB01-2,2\n", "row 4: it stands below the total"),
                 arguments("account,balance\nB01-1,1.00\nB01-2,123", "row 3: the file looks cut off"),
@@ -110,6 +111,9 @@ class CsvInputTest {
         ; | 75.000 1.250.000   |
         ; | 75.000 0.5 3400,50 |
         , | 75.000 1.250.000   |
+        , | 75.000 "0,250"     |
+        , | 75.000 "1250,500"  |
+        , | 75.000 "1,250.500" | 75000
         """)
     void withThreeDecimalsAPointIsDecimalOnlyIfTheFileAgrees(String separator, String amounts, @Nullable Long first) {
         var dinars = new Spellings("IQD", 3, List.of("B01"));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.protocol.wire.MalformedException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -74,7 +75,9 @@ public final class CsvInput {
                 if (dataAbove != null) throw dataAbove;
                 return requireDistinct(header);
             }
-            if (dataAbove == null && readings.stream().anyMatch(this::looksLikeData)) {
+            // A row whose quoted cell goes on in the next line has no reading as it stands.
+            Stream<Header> asData = Stream.concat(readings.stream(), Header.readings(line.replace("\"", "")));
+            if (dataAbove == null && asData.anyMatch(this::looksLikeData)) {
                 dataAbove = failure("it looks like data, but stands above the header");
             }
             if (nearMiss == null && missing.size() < required.size()) {
@@ -89,11 +92,13 @@ public final class CsvInput {
                                 + "; add one, and save the file as CSV in UTF-8"));
     }
 
-    /// Every kind of table names accounts.
+    /// A row of any table names an account, or else its kind.
     private boolean looksLikeData(Header line) {
         long filled = line.names().stream().filter(cell -> !cell.isEmpty()).count();
         return filled >= columns.required().size()
-                && line.names().stream().anyMatch(cell -> ACCOUNT.matcher(cell).matches());
+                && line.names().stream()
+                        .anyMatch(cell -> ACCOUNT.matcher(cell).matches()
+                                || columns.kinds().contains(cell));
     }
 
     private Header requireDistinct(Header header) {

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 final class Points {
     private static final Pattern EITHER = Pattern.compile("[^0-9.,]*[1-9][0-9]{0,2}\\.[0-9]{3}[^0-9.,]*");
 
-    /// A second point, or a last comma that cannot be one between thousands.
-    private static final Pattern GROUPING = Pattern.compile(".*\\..*[.,].*|[^.]*,(?![0-9]{3}(?![0-9]))[^.,]*");
+    /// A second point, an only comma, or a last comma that cannot be one between thousands. An amount whose only
+    /// comma could be that is refused by itself.
+    private static final Pattern GROUPING =
+            Pattern.compile(".*\\..*[.,].*|[^.,]*,[^.,]*|[^.]*,(?![0-9]{3}(?![0-9]))[^.,]*");
 
     private boolean isDecimalSeen;
     private boolean isGroupingSeen;

@@ -45,7 +45,7 @@ public final class DirectoryFile {
         LOG.log(Level.INFO, "indexing " + file + "; pacs.008 gets 503 until that is done");
         Thread.ofPlatform().name("directory").daemon().start(() -> {
             try {
-                opened.load(atStart, warn, DirectoryIndex::rows);
+                opened.loadUnlessReloaded(atStart, warn);
                 LOG.log(Level.INFO, "indexed " + file);
             } catch (Invalid refusal) {
                 opened.whyNone = refusal.reason() + ": " + refusal.explanation();
@@ -89,6 +89,11 @@ public final class DirectoryFile {
                 },
                 DirectoryIndex::rows);
         return under(roster);
+    }
+
+    /// A reload may have come first, and the files may be half written by now.
+    private synchronized void loadUnlessReloaded(Roster roster, Consumer<String> doubts) {
+        if (current.get() == null) load(roster, doubts, DirectoryIndex::rows);
     }
 
     private interface Source {

@@ -20,7 +20,8 @@ import meridian.protocol.operation.AccountId;
 final class DirectoryReader {
     static final String TWO_MEANINGS = "the identifier already stands for something else";
 
-    private static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
+    private static final Columns COLUMNS =
+            Columns.needing("type", "identifier", "target").withRowsOfKinds("bic", "member");
     private static final int MAX_BANKS = 10_000;
 
     private final AccountSlots accounts;

@@ -24,6 +24,8 @@ import meridian.protocol.roster.Roster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// A directory that is large enough to get an index.
 class DirectoryTest {
@@ -47,6 +49,18 @@ class DirectoryTest {
         for (int i = 0; i < ROWS; i++) rows.append("account," + numbered(i) + "," + first + "-" + i + "\n");
         file = Files.writeString(dir.resolve(Directory.NAME), rows);
         index = dir.resolve("directory.csv.index");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"directory.csv, 'bic,TESTDEFF'", "directory.csv, 'Member,42'", "directory-changes.csv, 'bic,TESTDEFF'"})
+    void anAgentsRowAboveTheHeaderIsNoTitle(String name, String row) throws IOException {
+        Files.writeString(file, "Members, BICs, accounts\ntype,identifier,target\n");
+        Directory.read(file, roster);
+        Files.writeString(file.resolveSibling(name), row + "," + first + "\ntype,identifier,target\n");
+
+        String refusal =
+                assertThrows(Invalid.class, () -> Directory.read(file, roster)).explanation();
+        assertTrue(refusal.contains("row 1: it looks like data"), refusal);
     }
 
     /// A gateway starts from a roster that may lack the bank, so it cannot refuse such a row.
