@@ -9,7 +9,8 @@ kept only by reading sockets more slowly. All 32 connections ended their pause t
 **Fix.** A large body is not parsed while its bank still owes for what earlier ones expanded to. It waits without a thread, for 10 s or its timeout at most, and then gets 429.
 That debt is counted apart from the bytes, so ordinary uploads never wait for it. At most one body for each of the bank's threads can now be ahead of the pace.
 
-**Test.** `PaceTest`. Without the fix all 32 bodies are handled at once.
+**Test.** `PaceTest`. Without the fix all 32 bodies are handled at once. The drill's case passed in both runs since, with a calm p99 of 33 and 11 ms, and 56 and 15 ms beside the client.
+One noisy run just before the fix was within its limit too, at 65 and 123 ms, so the runs alone do not show the gain.
 
 **Cost.** A bank that sends pacs.008 messages or invalid elements faster than its pace on many connections waits inside its timeout, where it waited before it.
 

@@ -50,9 +50,11 @@ It is not closed. These are all the runs of `chaos` that were made, with the lon
 | | 12 | 11, all | 6.1, 7.0, 6.1, 11.6 | `SERVICE_RESUMES`, for one bank |
 | | 12 | 12, all | 9.2, 8.6, 7.4 | Nothing |
 | | 12 | 13, all | 6.0, 6.0, 5.6 | Nothing |
+| And snapshots after 512 blocks, and a quiet start that ends without a quorum | 8, at a load average of over 200 on the machine | 11, four kinds, for 150 s | 18.7, 24.3, 28.7 | `SERVICE_RESUMES` |
 
 In the misses that we read, members had their state after 3 to 8 s. Then several cold leaders lost their views, at one to three seconds each, and
-a bank's two gateways took it from each other. Neither was changed. `testkit/drills/hosts` needs 32 cores, and was not run.
+a bank's two gateways took it from each other. Neither was changed. In the last run the callers stood still for 12.7 s before any fault, so it cannot be compared with the others. In its
+longest wait, members replayed 341 blocks in 5.3 s, and then five views ended in 8 s, one of them a proven cheat's. `testkit/drills/hosts` needs 32 cores, and was not run.
 
 A ledger of 15 million accounts kept its spacing, so a light load could leave its members over 4,096 small blocks to replay. They now write at the first tick
 after 512, which is every 8 s under a steady load, as in a burst. `BlackoutTest.soDoThoseOfALargeLedger` failed before and passes. The cost is about three times the snapshot

@@ -1,6 +1,6 @@
 # A steep overload outlasts its cause
 
-**Found by** `testkit/drills/overload` and the simulator. It is fixed in the simulator, and the drill was not run again. [The earlier work](overload.md) has the other cures.
+**Found by** `testkit/drills/overload` and the simulator. It is fixed in the simulator, and the drill still fails on eight cores. [The earlier work](overload.md) has the other cures.
 
 **How it showed.** Thirty banks with full windows were not served 5 s after the overload had ended.
 
@@ -12,7 +12,7 @@ A signed batch cannot be shed, and a queued transfer is not.
 batch or a tenth of its queue: 10,000 operations by default. The rest waits unsigned, where it counts against the queue and shows the overload after a second.
 
 **Test.** `GatewayBacklogTest.aBurstIsSignedOnlyAsFastAsCertificatesComeBack` and `aSteepOverloadFromThirtyBanksEndsWhenItsCauseDoes`, which both failed before. With full windows,
-seeds 37 and 77 failed before and 117 passed. Now those pass, and 157 and 197. So did 80 fresh overloads, 20 of them with thirty banks, and 100 fresh seeds of `faults`.
+seeds 37 and 77 failed before and 117 passed. Now those pass, and 157 and 197. So did 80 fresh overloads, 20 of them with thirty banks, and 100 fresh seeds of `faults`. Full windows are now the plot's only form, and 11 more seeds with thirty banks passed, from 9100037.
 
 **Seed 920007** of `faults`, with eight banks, failed in the same way on 48286a74, and was traced there. The gateways signed 184 batches in the first half second. One block took 112 of them, and
 the members, two of them starved, needed over 3 s and four views to certify it. The queues then refilled the windows, and the last of that backlog left 5.5 s after the overload. With the fix
@@ -24,7 +24,8 @@ On real processes, with four members and four banks on eight cores, `bench --sch
 
 **Left.** What is queued in the first second is still not shed. With the default queue that can be 100,000 operations for each bank, so the drill may well gain less than the
 simulator, whose queues are small. Refusing what has waited unsigned for over a second was not built.
+`KnownCapacityTest` shows it. In the drill's run on eight cores, the worst bank's transfers of the overload's first second waited 64 s, and the median of that second was 7.6 s.
+After the overload, too, only the worst bank waited long, for 5 s at first, while the median was 0.2 s. A full queue is the likely cause, but the run had no counters.
+Taking ids back out of the queue would touch the order of arrays and the proof of a refusal, for a load of fifteen times the promised burst.
 
-**Two drills that fail for lack of CPU.** `testkit/drills/maintenance` on eight cores had 57,486 of 7.2 million transfers refused as `overloaded`, in one run. All of those
-came in the first nine seconds of the load, when every JVM was cold, and all were applied on retry. Its longest wait was 55 s, which was not traced.
-`testkit/drills/backlog` was not run again. It offered 60,000/s to cores that certified 65,000/s, so its backlog needs three minutes.
+[The manual](../docs/performance.md#after-an-overload) has the runs of `overload` and `backlog`, and `maintenance` has [its own entry](bug-maintenance-times-itself.md).

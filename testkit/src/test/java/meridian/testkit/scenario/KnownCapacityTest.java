@@ -28,7 +28,8 @@ class KnownCapacityTest {
     /// A hundredth of the usual.
     private static final int QUEUE = 1000;
 
-    /// A member sends 100 MiB/s to those who catch up. Here that and the load are a thousand times less.
+    /// A member sends 100 MiB/s to those who catch up. Here that is a thousand times less, and the load stands for
+    /// a thousand times more.
     @Test
     @KnownBug("it to be level")
     void aRestartedMemberCatchesUpAtAnyRateThatTheOthersSustain() {
