@@ -86,7 +86,8 @@ public final class HostedGateway implements AutoCloseable {
                 new CurrentNetwork(),
                 store,
                 new SecureRandom());
-        gateway = new Gateway(environment, config.paymentKey(), new Events());
+        gateway = new Gateway(
+                environment, config.paymentKey(), new Events(config.settings().spare()));
         holds = new HoldBook(gateway, data);
         days = new DayBook(gateway, data);
         gateway.start();
@@ -116,6 +117,7 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     /// Completes when it has first become the bank's writer, or has found another that is, and has proven a roster.
+    /// One that is set up as a spare waits only for the roster.
     /// It fails if the gateway stops or is closed before that.
     public CompletableFuture<Void> opened() {
         return opened.copy();
@@ -202,9 +204,13 @@ public final class HostedGateway implements AutoCloseable {
     private final class Events implements GatewayListener {
         private boolean hasRole;
 
+        Events(boolean isSpare) {
+            hasRole = isSpare;
+        }
+
         @Override
         public void stateChanged(GatewayState state) {
-            hasRole |= state == GatewayState.WRITING || state == GatewayState.SPARE;
+            hasRole |= state == GatewayState.WRITING || state == GatewayState.SPARE || state == GatewayState.SUPERSEDED;
             if (hasRole && gateway.hasProvenRoster()) opened.complete(null);
         }
 

@@ -24,6 +24,7 @@ import meridian.client.host.HostedGateway;
 import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
+import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -107,6 +108,26 @@ class FailedGatewayTest {
             gateway.close();
 
             assertTrue(opened.isCompletedExceptionally());
+        }
+    }
+
+    @Test
+    void aGatewayThatIsSetUpAsASpareOpensWithoutACall(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"));
+                var host = new GatewayHost()) {
+            Path keys = dir.resolve("cluster/banks/B01");
+            HostedGateway spare = host.open(new GatewayConfig(
+                    cluster.files().genesis(),
+                    0,
+                    KeyFile.read(keys.resolve("payment.key")),
+                    KeyFile.read(keys.resolve("gateway.key")),
+                    dir.resolve("data"),
+                    ClientSettings.DEFAULT.withSpare(true)));
+
+            eventually("it has proven a roster", spare.gateway()::hasProvenRoster);
+            // A call on its loop ends after the turn that proved it.
+            spare.gateway().epochs(Duration.ofMinutes(1)).join();
+            assertTrue(spare.opened().isDone());
         }
     }
 
