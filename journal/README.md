@@ -96,6 +96,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -172,6 +173,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [gateways-depose-each-other](bug-gateways-depose-each-other.md): On starved hosts a bank's gateways deposed each other.
 - [green-but-cannot-pay](bug-green-but-cannot-pay.md): A gateway that could not pay called itself healthy.
 - [guessed-amounts](bug-guessed-amounts.md): `submit` paid a cut amount, and guessed at one with three decimals.
+- [half-cut-member-and-slow-disk](bug-half-cut-member-and-slow-disk.md): A member that had lost some links started a storm of view changes beside a slow disk.
 - [half-written-files](bug-half-written-files.md): A new file could be left empty under its final name.
 - [halt-at-each-start](bug-halt-at-each-start.md): Once f+1 founding members had been replaced as cheats, every start was a halt.
 - [headers-fill-heap](bug-headers-fill-heap.md): Waiting requests with many headers ran a gateway out of memory.

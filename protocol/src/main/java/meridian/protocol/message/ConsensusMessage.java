@@ -236,6 +236,7 @@ public sealed interface ConsensusMessage extends Message {
     ///
     /// @param doubt why the sender wants `view` ended
     /// @param skips a bit for each seat that the sender would give no turn, its own included
+    /// @param unheard a bit for each seat that the sender does not hear
     /// @param windowBytes how much the sender keeps in flight when it leads, or zero if it cannot lead in this view
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
@@ -246,6 +247,7 @@ public sealed interface ConsensusMessage extends Message {
             long view,
             Doubt doubt,
             long skips,
+            long unheard,
             int windowBytes,
             long certifiedHeight,
             long sentNanos,
@@ -269,6 +271,7 @@ public sealed interface ConsensusMessage extends Message {
                     suspects ? Doubt.STALLED : Doubt.NONE,
                     0,
                     0,
+                    0,
                     certifiedHeight,
                     sentNanos,
                     echoNanos,
@@ -280,7 +283,7 @@ public sealed interface ConsensusMessage extends Message {
         /// The same with this doubt, and with nothing said of turns.
         public Heartbeat doubting(Doubt other) {
             return new Heartbeat(
-                    epoch, view, other, 0, 0, certifiedHeight, sentNanos, echoNanos, wallMillis, syncNanos, reading);
+                    epoch, view, other, 0, 0, 0, certifiedHeight, sentNanos, echoNanos, wallMillis, syncNanos, reading);
         }
 
         public boolean suspects() {
@@ -292,6 +295,7 @@ public sealed interface ConsensusMessage extends Message {
                     in.u64(),
                     in.u64(),
                     in.oneOf(Doubt.values()),
+                    in.u64(),
                     in.u64(),
                     in.u32(),
                     in.u64(),
@@ -308,6 +312,7 @@ public sealed interface ConsensusMessage extends Message {
                     .u64(view)
                     .u8(doubt.ordinal())
                     .u64(skips)
+                    .u64(unheard)
                     .u32(windowBytes)
                     .u64(certifiedHeight)
                     .i64(sentNanos)

@@ -23,6 +23,9 @@ public final class PeerHealth {
     /// A vote waits for two syncs at most, and even an idle ledger has a block every second.
     private static final long VOTING_NANOS = 2 * Timing.HUNG_SYNC_NANOS + 1_000_000_000L;
 
+    /// A member that falls silent does so for all at about the same time.
+    private static final long SAME_SILENCE_NANOS = 500_000_000L;
+
     /// Another member, as this node sees it.
     ///
     /// @param certifiedHeight what it last claimed
@@ -37,6 +40,7 @@ public final class PeerHealth {
 
     private static final class Contact {
         final Deque<Long> roundTrips = new ArrayDeque<>();
+        final Map<Peer.Node, Long> unheardSinceNanos = new HashMap<>();
         long roundTripNanos;
         long syncNanos;
         long clockMillis;
@@ -92,6 +96,14 @@ public final class PeerHealth {
         contact.roundTripNanos = contact.roundTrips.stream().sorted().toList().get(contact.roundTrips.size() / 2);
     }
 
+    /// The members that this one says it does not hear.
+    public void doesNotHear(Peer.Node peer, List<Peer.Node> unheard, long nowNanos) {
+        Contact contact = contacts.get(peer);
+        if (contact == null) return;
+        contact.unheardSinceNanos.keySet().retainAll(unheard);
+        for (Peer.Node other : unheard) contact.unheardSinceNanos.putIfAbsent(other, nowNanos);
+    }
+
     public void disconnected(Peer.Node peer) {
         if (contacts.containsKey(peer)) contact(peer).disconnected = true;
     }
@@ -128,8 +140,28 @@ public final class PeerHealth {
         return slowestOfQuorum(quorum, contact -> contact.syncNanos, nowNanos);
     }
 
+    /// Each leader has its own quickest quorum, of the members that hear it. This is the slowest of those.
     private long slowestOfQuorum(int quorum, ToLongFunction<Contact> nanos, long nowNanos) {
-        long[] sorted = ableToMake(quorum, nowNanos).mapToLong(nanos).sorted().toArray();
+        List<Contact> able = ableToMake(quorum, nowNanos).toList();
+        return able.stream()
+                .flatMap(contact -> contact.unheardSinceNanos.keySet().stream())
+                .distinct()
+                .filter(leader -> able.contains(contacts.get(leader)))
+                .map(leader -> able.stream()
+                        .filter(contact -> !isCutFrom(leader, contact))
+                        .toList())
+                .filter(hearing -> hearing.size() + 1 >= quorum)
+                .mapToLong(hearing -> slowestOfQuickest(quorum, hearing, nanos))
+                .reduce(slowestOfQuickest(quorum, able, nanos), Math::max);
+    }
+
+    private boolean isCutFrom(Peer.Node leader, Contact contact) {
+        Long sinceNanos = contact.unheardSinceNanos.get(leader);
+        return sinceNanos != null && contact(leader).heardNanos - sinceNanos > SAME_SILENCE_NANOS;
+    }
+
+    private static long slowestOfQuickest(int quorum, List<Contact> others, ToLongFunction<Contact> nanos) {
+        long[] sorted = others.stream().mapToLong(nanos).sorted().toArray();
         return sorted.length == 0 ? 0 : sorted[Math.clamp(quorum - 2L, 0, sorted.length - 1)];
     }
 

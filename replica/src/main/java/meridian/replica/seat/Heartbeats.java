@@ -1,11 +1,13 @@
 package meridian.replica.seat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ClockReading;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.Doubt;
@@ -64,8 +66,10 @@ final class Heartbeats {
         long nowNanos = seat.now();
         if (tree.isAside()) asideNanos = nowNanos;
         long skips = 0;
+        long unheard = 0;
         for (int member = 0; member < seat.committee().size(); member++) {
             if (shouldBeSkipped(member, nowNanos)) skips |= 1L << member;
+            if (member != seat.index() && isGone(member)) unheard |= 1L << member;
         }
         turns.heard(seat.index(), skips, nowNanos);
         ClockReading reading = consensus.readClock();
@@ -82,6 +86,7 @@ final class Heartbeats {
                             consensus.view(),
                             doubt,
                             skips,
+                            unheard,
                             windowBytes,
                             tree.certifiedHeight(),
                             nowNanos,
@@ -132,6 +137,11 @@ final class Heartbeats {
 
     void heard(int member, Heartbeat heartbeat, long arrivedNanos) {
         turns.heard(member, heartbeat.skips(), arrivedNanos);
+        List<Peer.Node> unheard = IntStream.range(0, seat.committee().size())
+                .filter(other -> (heartbeat.unheard() >> other & 1) != 0)
+                .mapToObj(seat::peer)
+                .toList();
+        node.health().doesNotHear(seat.peer(member), unheard, arrivedNanos);
     }
 
     void executed(BlockHeader block) {

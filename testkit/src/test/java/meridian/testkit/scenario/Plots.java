@@ -113,6 +113,7 @@ final class Plots {
                 beat.view(),
                 Doubt.NONE,
                 0,
+                0,
                 beat.windowBytes(),
                 beat.certifiedHeight(),
                 beat.sentNanos(),

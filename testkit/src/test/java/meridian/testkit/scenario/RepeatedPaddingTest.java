@@ -150,6 +150,7 @@ class RepeatedPaddingTest {
                     beat.view(),
                     doubt,
                     0,
+                    0,
                     Limits.WINDOW_BYTES,
                     beat.certifiedHeight(),
                     beat.sentNanos(),

@@ -82,6 +82,7 @@ class ReturningMemberTest {
                 beat.view(),
                 beat.doubt(),
                 skips,
+                beat.unheard(),
                 beat.windowBytes(),
                 beat.certifiedHeight(),
                 beat.sentNanos(),

@@ -18,6 +18,7 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.network.Interference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Timeouts, swaps and new keys allow for the disks that the quorum needs.
@@ -80,6 +81,24 @@ class SlowDisksTest {
     void norDoesItsClockPassForAVotersBesideOneThatIsSlow() {
         Consortium consortium = withAMuteMember(true, member -> member.setClockError(ofSeconds(-5)));
         consortium.runFor(ofSeconds(20));
+        assertCalmFor20Seconds(consortium);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0, 2", "7, 1, 3", "7, 1, 2", "7, 1, 1"})
+    void norDoesOneThatHasLostSomeOfItsLinks(int seats, int dead, int lostLinks) {
+        Consortium consortium = busyWith(seats, 0);
+        List<SimNode> members = consortium.members();
+        members.get(1).disk().steadySyncs(ofMillis(1200));
+        members.subList(seats - 1 - dead, seats - 1).forEach(SimNode::kill);
+        SimNode cut = members.getLast();
+        for (SimNode other : members.subList(1, 1 + lostLinks)) {
+            consortium
+                    .network()
+                    .drop(sent -> sent.isFrom(cut) && sent.isTo(other) || sent.isFrom(other) && sent.isTo(cut));
+        }
+        consortium.runFor(ofSeconds(20));
+        assertCalmFor20Seconds(consortium);
         assertCalmFor20Seconds(consortium);
     }
 

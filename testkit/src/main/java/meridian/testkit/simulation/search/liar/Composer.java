@@ -219,6 +219,7 @@ final class Composer implements Adversary {
                 beat.view(),
                 doubt,
                 skips,
+                skips == beat.skips() ? beat.unheard() : skips,
                 beat.windowBytes(),
                 beat.certifiedHeight(),
                 beat.sentNanos(),
