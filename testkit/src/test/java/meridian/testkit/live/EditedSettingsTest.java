@@ -67,6 +67,16 @@ class EditedSettingsTest {
         cluster.run(PAY).succeeded();
     }
 
+    @Test
+    void aTypoInOneNodesSettingsKeepsNoOtherProcessFromStarting() throws Exception {
+        cluster.run("down").succeeded();
+        Files.writeString(cluster.files().settingsOf(cluster.files().node("core-1")), "{,");
+
+        cluster.run("up").failedWith("core-1");
+
+        LiveCluster.eventually("the others pay", () -> cluster.run(PAY).exitCode() == 0);
+    }
+
     private void edit(String process, Consumer<ObjectNode> change) throws IOException {
         Path file = cluster.files().settingsOf(cluster.files().process(process));
         ObjectNode settings = Json.parse(Files.readAllBytes(file)).asObject();

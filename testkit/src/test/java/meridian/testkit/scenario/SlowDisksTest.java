@@ -95,7 +95,7 @@ class SlowDisksTest {
         for (SimNode other : members.subList(1, 1 + lostLinks)) {
             consortium
                     .network()
-                    .drop(sent -> sent.isFrom(cut) && sent.isTo(other) || sent.isFrom(other) && sent.isTo(cut));
+                    .drop(sent -> (sent.isFrom(cut) && sent.isTo(other)) || (sent.isFrom(other) && sent.isTo(cut)));
         }
         consortium.runFor(ofSeconds(20));
         assertCalmFor20Seconds(consortium);
