@@ -8,4 +8,6 @@
 
 **Fix.** `Cluster.dataOf`, which all of them use, reads the process's settings. It fails if they cannot be read, since a guess could name an old copy.
 
-**Test.** `EditedSettingsTest.aRestartReportHoldsWhatIsInTheDataFolderThatTheSettingsName`.
+**Wrong at first.** That failure also ended `up` at the node with a typo, so the processes after it were never launched. A model-run test of the fix found it. The launcher now leaves the mistake to the node.
+
+**Test.** `EditedSettingsTest.aRestartReportHoldsWhatIsInTheDataFolderThatTheSettingsName` and `aTypoInOneNodesSettingsKeepsNoOtherProcessFromStarting`.

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.node.HeapLabel;
+import meridian.transport.process.StartupException;
 
 /// The command line that runs one of a cluster's processes.
 final class JavaCommand {
@@ -53,7 +54,13 @@ final class JavaCommand {
     /// A restart waits for this, so the genesis is read only for a node that has never run.
     private static long neededMebibytes(Cluster cluster, Entry process) throws IOException {
         if (process.kind() == ProcessKind.GATEWAY) return 0;
-        Path data = cluster.dataOf(process);
+        Path data;
+        try {
+            data = cluster.dataOf(process);
+        } catch (StartupException _) {
+            // The node names the mistake when it starts, and the other processes must start all the same.
+            return 0;
+        }
         OptionalLong labelled = HeapLabel.labelled(data);
         return labelled.isPresent() ? labelled.getAsLong() : HeapLabel.neededMebibytes(data, cluster.genesis());
     }
