@@ -39,7 +39,7 @@ record ChangingKey(Path file) {
 
     /// The old key stays in the file, below the new one.
     void adoptAndKeepOld() throws IOException {
-        if (Files.exists(file)) KeyFile.inherit(sibling(".next"), file);
+        if (Files.exists(file) && hasNext()) KeyFile.inherit(sibling(".next"), file);
         adopt();
     }
 
@@ -47,7 +47,7 @@ record ChangingKey(Path file) {
     void adoptOnTrial() throws IOException {
         noteAsFormer();
         copyTo(".old");
-        adopt();
+        adoptAndKeepOld();
     }
 
     void confirm() throws IOException {

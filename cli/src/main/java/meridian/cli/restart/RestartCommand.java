@@ -220,12 +220,14 @@ public final class RestartCommand extends CommandGroup {
         for (OwnBank bank : party.allBanks()) requireNotOutdated(bank, plan, ceremony);
         var offered = new ArrayList<Approval>();
         copies.forEach(copy -> offered.addAll(copy.approvals()));
-        try (var node = party.stopBestNode().orElse(null)) {
+        try (var stopped = new StoppedNodes(cluster)) {
+            StoppedNode node = party.stopBestNode().map(stopped::hold).orElse(null);
             // The last signer may have shown its signature only to nodes.
             if (node != null
                     && node.storedEpochs().endOf(plan.last().epoch()) instanceof Handover.Restarted(var heard, var _)
                     && heard.order().equals(plan.order())) offered.addAll(heard.approvals());
             List<Handover> handovers = handoversOf(plan, offered, party.founding());
+            for (OwnBank bank : party.allBanks()) new IdentityKeys(bank, plan).restore(stopped);
             if (node != null) install(node, plan, reports, handovers);
             var contacts = new RosterFile(
                     cluster.genesis().hash(),

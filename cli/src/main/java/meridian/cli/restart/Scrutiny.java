@@ -28,7 +28,11 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             losses.requireProved(own.report(), plan);
         }
         losses.review(plan, party.keysSince(plan));
-        for (OwnBank bank : banks) losses.requireReached(bank, plan);
+        for (OwnBank bank : banks) {
+            losses.requireReached(bank, plan);
+            // The banks that are locked on an accepted plan may need this one to finish it.
+            if (!rounds.wasAccepted()) new IdentityKeys(bank, plan).requireSeatsReachable();
+        }
         try (var stopped = new StoppedNodes(party.dir.open())) {
             StoppedNode best = party.stopBestNode().map(stopped::hold).orElse(null);
             if (best == null) requireVouchedFor("no node here holds the ledger to check the plan on", "");

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// The banks or their governance keys change, and then only a copy of core-1 from before is left.
+/// The banks or their keys change, and then only a copy of core-1 from before is left.
 class LostRostersTest extends CeremonySandbox {
     private final Path file = root.resolve("restart.json");
     private final Path key = dir.resolve("banks/B04/governance.key");
@@ -107,6 +107,24 @@ class LostRostersTest extends CeremonySandbox {
         run("restart sign " + file);
         run("restart finish " + file);
         Launcher.run(verify).failedWith("proves nothing");
+    }
+
+    @Test
+    void nodesThatReplacedTheirIdentityKeysInLostBlocksTakeTheirSeats() throws Exception {
+        for (String node : List.of("core-1", "core-3")) run("bank rotate-node-key " + node);
+        loseAllButTheCopy();
+        report();
+        run(plan(file));
+
+        Path identity = dir.resolve("core-3/identity.key");
+        List<String> keys = Files.readAllLines(identity);
+        Files.write(identity, keys.subList(0, 1));
+        fails("core-3 lacks the identity key", "restart sign " + file);
+        Files.write(identity, keys);
+
+        run("restart sign " + file);
+        run("restart finish " + file);
+        awaitPayment();
     }
 
     private void rotate(String bank) {

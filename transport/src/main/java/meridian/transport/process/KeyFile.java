@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.wire.Bytes;
@@ -47,10 +48,17 @@ public final class KeyFile {
 
     /// Adds the newest keys of the file that this one will replace, as further lines. It can be run again.
     public static void inherit(Path file, Path replaced) throws IOException {
-        String lines = Stream.concat(keyLines(file), keyLines(replaced))
-                .distinct()
-                .limit(1 + MOST_INHERITED)
-                .collect(Collectors.joining("\n", "", "\n"));
+        rewrite(file, Stream.concat(keyLines(file), keyLines(replaced)));
+    }
+
+    /// Makes one of its further keys the file's key, and keeps the others.
+    public static void goBackTo(PublicKey key, Path file) throws IOException {
+        var wanted = keyLines(file).filter(line -> parse(line, file).key().equals(key));
+        rewrite(file, Stream.concat(wanted, keyLines(file)));
+    }
+
+    private static void rewrite(Path file, Stream<String> keyLines) throws IOException {
+        String lines = keyLines.distinct().limit(1 + MOST_INHERITED).collect(Collectors.joining("\n", "", "\n"));
         DurableFiles.replace(file, lines.getBytes(UTF_8), SecretFiles.ownerOnly());
     }
 
