@@ -97,6 +97,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -106,6 +107,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [accept-not-repeatable](bug-accept-not-repeatable.md): An interrupted `genesis accept` could not be run again.
 - [add-node-old-key](bug-add-node-old-key.md): `propose add-node` put a key that was rotated away back in force.
 - [add-node-step-fails](bug-add-node-step-fails.md): The upgrade's step to propose an `add-node` again failed.
+- [agents-above-the-header](bug-agents-above-the-header.md): A directory's agents above its header were dropped.
 - [alarm-lost-at-a-kill](bug-alarm-lost-at-a-kill.md): A kill could lose a watcher's alarm about a false signature.
 - [another-banks-cancel](bug-another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
 - [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
@@ -136,6 +138,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [clients-loose-ends](bug-clients-loose-ends.md): Four smaller faults of the clients.
 - [closed-mark](bug-closed-mark.md): Closing the mark of an unfinished claim left its agent with no bank.
 - [closed-tester](bug-closed-tester.md): Closing one empty account stopped every new agent of a bank.
+- [commands-ignore-genesis-setting](bug-commands-ignore-genesis-setting.md): `submit` paid by another directory than the gateway.
 - [commands-miss-tls](bug-commands-miss-tls.md): Commands lost a process that was given TLS.
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
 - [commands-outlast-timeout](bug-commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
@@ -147,8 +150,10 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
 - [deaf-member](bug-deaf-member.md): A member that heard nothing kept getting turns.
 - [decimal-comma-as-reference](bug-decimal-comma-as-reference.md): An unquoted `1,25` in every row was read as 1.00 with the reference 25.
+- [decimal-comma-before-three-digits](bug-decimal-comma-before-three-digits.md): With three decimals, `75.000` paid 75 beside `0,250`.
 - [deleted-history-row-comes-back](bug-deleted-history-row-comes-back.md): A row that was deleted from the agents' history comes back.
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
+- [directory-read-unasked](bug-directory-read-unasked.md): A start could read the directory again after a reload.
 - [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
 - [dry-run-repeats](bug-dry-run-repeats.md): A dry run called a repeated row valid.
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
@@ -200,6 +205,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
 - [loser-blocks-the-rightful-bank](bug-loser-blocks-the-rightful-bank.md): A lost claim stopped an agent at its own bank.
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
+- [maintenance-times-itself](bug-maintenance-times-itself.md): The maintenance drill timed its own queue.
 - [malformed-errand](bug-malformed-errand.md): A malformed message between two gateways stopped the process.
 - [many-new-agents](bug-many-new-agents.md): A message with thousands of new agents timed out.
 - [marks-of-another-ledger](bug-marks-of-another-ledger.md): A signer's marks did not name their ledger.
@@ -262,6 +268,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [rotation-trusts-settings](bug-rotation-trusts-settings.md): `bank rotate-key` revokes the key that a running gateway uses.
 - [row-takes-a-joined-banks-name](bug-row-takes-a-joined-banks-name.md): A gateway started with a row that gave a joined bank's name to another.
 - [schema-versions](bug-schema-versions.md): A paid pacs.008 was rejected in another version of the schema.
+- [sdk-spare-never-opens](bug-sdk-spare-never-opens.md): The SDK's `opened()` never completed with the setting `spare`.
 - [second-report-ignores-gateway](bug-second-report-ignores-gateway.md): A second `restart report` ignored `--gateway-data`.
 - [seeds-miss-the-second-certificate](bug-seeds-miss-the-second-certificate.md): Some seeds of `forks` never reached their second certificate.
 - [seeds-refuse-what-is-placed](bug-seeds-refuse-what-is-placed.md): A gateway refused a transfer that was already on the ledger.
@@ -303,6 +310,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [uetr-takes-the-registers-ids](bug-uetr-takes-the-registers-ids.md): A customer's UETR could take an id of the register of agents.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.
+- [unit-used-up-its-starts](bug-unit-used-up-its-starts.md): A command could not start a unit that had used up its starts.
 - [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.
 - [unlisted-debtor-refused](bug-unlisted-debtor-refused.md): `verify-message` refuses a true payment from a debtor that is not listed.
 - [unmounted-store](bug-unmounted-store.md): A `folder` store that was not mounted passed for an empty one.

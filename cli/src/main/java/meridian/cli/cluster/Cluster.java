@@ -69,6 +69,16 @@ public record Cluster(Path dir, ClusterFile file) {
         return dir.resolve(file.genesis());
     }
 
+    /// Where these processes look for a file that lies beside their genesis, with each place once.
+    public List<Path> besideGenesis(List<Entry> processes, String name) {
+        return processes.stream()
+                .map(process ->
+                        OwnSettings.pathOf(settingsOf(process), "genesis").orElseGet(this::genesisFile))
+                .map(genesis -> genesis.resolveSibling(name))
+                .distinct()
+                .toList();
+    }
+
     public Genesis genesis() throws IOException {
         return Genesis.fromJson(Files.readAllBytes(genesisFile()));
     }
@@ -182,7 +192,7 @@ public record Cluster(Path dir, ClusterFile file) {
     }
 
     public Path dataOf(Entry process) {
-        return OwnSettings.dataOf(settingsOf(process)).orElseGet(() -> dir.resolve(process.data()));
+        return OwnSettings.pathOf(settingsOf(process), "data").orElseGet(() -> dir.resolve(process.data()));
     }
 
     private static Entry named(List<Entry> entries, String name, String what) {

@@ -44,8 +44,8 @@ final class OwnSettings {
     /// None if the process is on another host.
     ///
     /// @throws StartupException if the settings do not say, since a guess could name an old copy
-    static Optional<Path> dataOf(Path settings) {
-        return read(settings, (json, file) -> file.path(json, "data").normalize());
+    static Optional<Path> pathOf(Path settings, String field) {
+        return read(settings, (json, file) -> file.path(json, field).normalize());
     }
 
     private static <T> Optional<T> read(Path settings, BiFunction<JsonNode, SettingsFile, T> field) {

@@ -43,7 +43,9 @@ public final class Survey {
         var asked = new LinkedHashMap<Entry, CompletableFuture<Optional<HttpResponse<byte[]>>>>();
         cluster.nodes().forEach(node -> asked.put(node, http.probe(node, "/v1/status", TIMEOUT)));
         cluster.gatewayProcesses().forEach(gateway -> asked.put(gateway, http.probe(gateway, "/health", TIMEOUT)));
-        awaitAnswers(asked.values(), cluster.certificateFile().isPresent() ? FIRST_ANSWER_OVER_TLS : FIRST_ANSWER);
+        boolean hasTls =
+                asked.keySet().stream().anyMatch(process -> process.url().startsWith("https:"));
+        awaitAnswers(asked.values(), hasTls ? FIRST_ANSWER_OVER_TLS : FIRST_ANSWER);
         asked.forEach(
                 (process, answer) -> answer.getNow(Optional.empty()).ifPresent(response -> record(process, response)));
         freshest = reports.values().stream()

@@ -48,6 +48,11 @@ record Unit(String name, Path file) {
 
     /// Returns once their processes take calls. It leaves a running one alone.
     static void start(List<Unit> units) {
+        try {
+            systemctl("reset-failed", units);
+        } catch (CommandFailure _) {
+            // That only clears the limit on starts, which few units have reached. The start says what is wrong.
+        }
         systemctl("start", units);
     }
 

@@ -21,6 +21,7 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.KnownRoster;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
+import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document.Unhandled;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.roster.Bank;
@@ -118,11 +119,19 @@ public final class SubmitCommand implements Subcommand {
         throw new CommandFailure(summary + (table.isAnyOpen() ? "; submit the file again to finish it" : ""));
     }
 
+    /// The one that the folder's gateways use, so that a message pays the same accounts either way.
+    private static Path directoryOf(Cluster cluster) {
+        List<Path> used = cluster.besideGenesis(cluster.gatewayProcesses(), Directory.NAME);
+        if (used.size() > 1)
+            throw new CommandFailure("the gateways read different directories, " + used + ": give them one 'genesis'");
+        return used.isEmpty() ? cluster.genesisFile().resolveSibling(Directory.NAME) : used.getFirst();
+    }
+
     private PaymentFile read(Cluster cluster, Roster roster, Spellings spellings) throws IOException {
         if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         try (var in = new BufferedInputStream(Files.newInputStream(file))) {
             if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
-            Translator translator = TransferXml.translator(cluster.genesisFile(), cluster.genesis(), roster);
+            Translator translator = TransferXml.translator(directoryOf(cluster), cluster.genesis(), roster);
             return TransferXml.of(TransferXml.parse(file, in), translator, spellings);
         }
     }

@@ -119,8 +119,8 @@ final class TransferXml implements PaymentFile {
     }
 
     /// Identifiers are looked up in the directory beside the genesis.
-    static Translator translator(Path genesisFile, Genesis genesis, Roster roster) {
-        Directory directory = Directory.read(genesisFile.resolveSibling(Directory.NAME), roster);
+    static Translator translator(Path directoryFile, Genesis genesis, Roster roster) {
+        Directory directory = Directory.read(directoryFile, roster);
         return new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
     }
 

@@ -234,7 +234,8 @@ public final class RestartCommand extends CommandGroup {
                     plan.banks().certificate().statement().height(),
                     plan.banks().roster(),
                     handovers);
-            DurableFiles.replace(cluster.dir().resolve(RosterFile.NAME), contacts.toJson());
+            for (Path roster : cluster.besideGenesis(cluster.processes(), RosterFile.NAME))
+                DurableFiles.replace(roster, contacts.toJson());
             DurableFiles.replace(
                     cluster.dir().resolve(EpochsFile.RESTARTS),
                     Json.toBytes(EpochsFile.toJson(

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import meridian.cli.CommandFailure;
@@ -53,7 +54,7 @@ final class Withdrawal {
         if (!Files.exists(pending)) {
             for (OwnBank bank : banks) reopen(bank);
         }
-        DurableFiles.replace(pending, new byte[0]);
+        for (Path hold : holds(cluster)) DurableFiles.replace(hold, new byte[0]);
         for (OwnBank bank : banks) {
             long height = Math.max(seenHeight(bank), heightAt(cluster, bank.gateways()));
             DurableFiles.replace(
@@ -175,7 +176,14 @@ final class Withdrawal {
 
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {
         for (OwnBank bank : banks) forget(bank);
-        DurableFiles.delete(cluster.dir().resolve(RosterFile.RESTART_PENDING));
+        for (Path hold : holds(cluster).reversed()) DurableFiles.delete(hold);
+    }
+
+    /// The folder's own comes first, since commands go by it. A gateway looks beside its genesis.
+    private static List<Path> holds(Cluster cluster) {
+        var holds = new LinkedHashSet<>(List.of(cluster.dir().resolve(RosterFile.RESTART_PENDING)));
+        holds.addAll(cluster.besideGenesis(cluster.gatewayProcesses(), RosterFile.RESTART_PENDING));
+        return List.copyOf(holds);
     }
 
     private static void forget(OwnBank bank) throws IOException {

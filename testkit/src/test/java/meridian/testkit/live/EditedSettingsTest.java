@@ -77,6 +77,23 @@ class EditedSettingsTest {
         LiveCluster.eventually("the others pay", () -> cluster.run(PAY).exitCode() == 0);
     }
 
+    @Test
+    void submitAndTheCeremonyUseTheFolderOfTheGatewaysGenesis() throws Exception {
+        Path elsewhere = Files.createDirectory(dir.resolve("etc"));
+        Path genesis = Files.copy(cluster.files().genesisFile(), elsewhere.resolve("genesis.json"));
+        Files.writeString(elsewhere.resolve("directory.csv"), "type,identifier,target\niban,no IBAN,B02-1\n");
+        cluster.run("down").succeeded();
+        edit(GATEWAY, settings -> settings.put("genesis", genesis.toString()));
+        Path message = Files.writeString(dir.resolve("message.xml"), "<Document/>");
+
+        cluster.run("submit --dry-run", message)
+                .failedWith(elsewhere.resolve("directory.csv").toString());
+
+        Files.delete(elsewhere.resolve("directory.csv"));
+        cluster.run("restart report --out", dir).succeeded();
+        cluster.run("start", GATEWAY).failedWith("restart_pending");
+    }
+
     private void edit(String process, Consumer<ObjectNode> change) throws IOException {
         Path file = cluster.files().settingsOf(cluster.files().process(process));
         ObjectNode settings = Json.parse(Files.readAllBytes(file)).asObject();

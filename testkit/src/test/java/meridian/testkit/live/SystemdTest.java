@@ -27,6 +27,8 @@ class SystemdTest {
             #!/usr/bin/env bash
             cd "$(dirname "$0")"
             [ ! -e refuse ] || { echo "Access denied"; exit 1; }
+            [ "$2" != reset-failed ] || exec rm -f start-limit-hit
+            [ "$2" != start ] || [ ! -e start-limit-hit ] || { echo "Start request repeated too quickly"; exit 1; }
             echo "$2 $4" >>calls
             line() {
               sed -n "s|%n|$4|; s|%i|core-1|g; s|/opt/meridian|$PACKAGE|; s|/var/lib/meridian|$PWD/cluster|g; s|^$1=||p" \\
@@ -88,6 +90,7 @@ class SystemdTest {
             assertTrue(new Processes(live.files())
                     .find(live.files().node("core-1"))
                     .isEmpty());
+            Files.createFile(root.resolve("start-limit-hit"));
             run("start core-1").succeeded();
             assertRunsUnderItsUnit(live, STOP, START);
         }
