@@ -118,7 +118,8 @@ final class Assembler {
 
     private boolean isInOffice(Commit commit, Committee committee) {
         return certificates.epochs().committeeAt(commit.height()).epoch() == committee.epoch()
-                && commit.height() >= committee.firstHeight();
+                && commit.height() >= committee.firstHeight()
+                && commit.height() > certificates.restartHeight();
     }
 
     private void count(String sender, Push push, Committee committee) {

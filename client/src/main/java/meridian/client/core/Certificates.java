@@ -96,9 +96,10 @@ final class Certificates {
     }
 
     /// A valid certificate of the same statement, or null. It need not be the one offered, whose signatures go
-    /// unchecked if the statement is known.
+    /// unchecked if the statement is known. Below a restart none counts, since it may be of an abandoned branch.
     @Nullable
     Certificate<Commit> verify(Certificate<Commit> offered) {
+        if (!epochs.isTrusted(Anchor.of(offered))) return null;
         var known = at(offered.statement().height());
         if (known != null && known.statement().equals(offered.statement())) return known;
         var verdict = epochs.check(offered);
@@ -136,7 +137,9 @@ final class Certificates {
         for (Restart restart; (restart = epochs.firstNewRestart(handovers)) != null; ) {
             if (!followThrough(restart, handovers)) break;
         }
+        long settledBelow = epochs.epochAfterRestarts();
         for (Handover handover : handovers) {
+            if (handover.last().epoch() < settledBelow) continue;
             if (!(handover instanceof Handover.Certified(var certificate))) {
                 if (handover.last().epoch() < epochs.epoch()) continue;
                 return;

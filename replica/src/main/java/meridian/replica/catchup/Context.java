@@ -9,14 +9,11 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.Handover;
-import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Commit;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.follower.FollowerStatus;
 import meridian.replica.follower.SkippedAudit;
 import meridian.replica.port.Platform;
-import meridian.replica.storage.Anchors;
 import meridian.replica.storage.ChainView;
 import meridian.replica.storage.StoredBlock;
 
@@ -122,8 +119,7 @@ final class Context {
 
     /// Proves a stored height to a peer, from the restart above it if there is one.
     Optional<Anchor> anchor(ChainView chain, long height) {
-        Certificate<Commit> restart = follower.epochs().restartOver(height);
-        return restart == null ? chain.anchor(height) : Anchors.under(chain.blocks(), height, restart);
+        return chain.anchor(height, follower.epochs());
     }
 
     void send(Peer.Node to, FollowMessage message) {

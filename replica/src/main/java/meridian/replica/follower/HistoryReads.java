@@ -12,6 +12,7 @@ import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.FeedPage;
 import meridian.replica.archive.Archive;
 import meridian.replica.archive.OldBlocks;
@@ -65,6 +66,7 @@ final class HistoryReads {
 
     private final BlockStore store;
     private final Archive archive;
+    private final Supplier<EpochChain> epochs;
     private final Loop decoding;
     private final int maxSearchBytes;
     private final SearchQueue recent;
@@ -73,6 +75,7 @@ final class HistoryReads {
     HistoryReads(Platform platform, Follower follower) {
         this.store = follower.blocks();
         this.archive = follower.archive();
+        this.epochs = follower::epochs;
         this.decoding = platform.loop("history");
         this.maxSearchBytes = REPLIES_PER_SEARCH * follower.settings().replyBytes();
         this.recent = new SearchQueue(store.loop(), SHARE_BYTES);
@@ -209,12 +212,12 @@ final class HistoryReads {
         return page.proved(blocks::read);
     }
 
-    private static boolean answer(Search search, Optional<Found> found, ChainView chain) {
+    private boolean answer(Search search, Optional<Found> found, ChainView chain) {
         if (found.isEmpty()) return false;
         long height = found.get().height();
         Optional<Anchor> anchor = Optional.ofNullable(search.known)
                 .filter(known -> known.commit().height() == height)
-                .or(() -> chain.anchor(height));
+                .or(() -> chain.anchor(height, epochs.get()));
         anchor.ifPresent(proof -> search.asker.answer(proof, found.get().finding()));
         return anchor.isPresent();
     }

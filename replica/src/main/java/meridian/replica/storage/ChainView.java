@@ -3,6 +3,7 @@ package meridian.replica.storage;
 import java.util.Optional;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BlockResults;
+import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,12 @@ public record ChainView(BlockReader blocks, @Nullable Certificate<Commit> newest
 
     public Optional<Anchor> anchor(long height) {
         return Anchors.of(blocks, height, newest);
+    }
+
+    /// Proves a height to another party, from the restart above it if there is one.
+    public Optional<Anchor> anchor(long height, EpochChain epochs) {
+        Certificate<Commit> restart = epochs.restartOver(height);
+        return restart == null ? anchor(height) : Anchors.under(blocks, height, restart);
     }
 
     public Optional<StoredBlock> block(long height) {
