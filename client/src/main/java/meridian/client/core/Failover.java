@@ -28,6 +28,9 @@ final class Failover {
     /// A longer silence was a failure, and says nothing of how the other gateway runs.
     private static final long LATEST_NANOS = 2_000_000_000L;
 
+    /// A writer takes a list in one step, during which it replies to nothing. This allows for code not yet compiled.
+    private static final long NANOS_PER_OPERATION = 10_000;
+
     private static final class Probe {
         final long serial;
         final Set<Peer.Node> receipts = new HashSet<>();
@@ -106,7 +109,8 @@ final class Failover {
         isStalled = false;
     }
 
-    boolean hasWriterFailed(long nowNanos) {
+    /// @param handedOver how many operations the writer has been sent in long lists, and may be busy with
+    boolean hasWriterFailed(int handedOver, long nowNanos) {
         if (!isCalm && nowNanos - takeoverNanos > CALM_NANOS) {
             isCalm = true;
             patience.reset();
@@ -118,6 +122,7 @@ final class Failover {
         if (knowsOfNoWriter && isCalm) return true;
         long allowedNanos = Math.max(patienceNanos, Math.max(lateness.nanos(nowNanos), cost.nanos(nowNanos)));
         allowedNanos = Math.max(allowedNanos, duel.nanos(nowNanos));
+        allowedNanos += Math.min(handedOver, Gateway.MAX_SUBMISSION) * NANOS_PER_OPERATION;
         return nowNanos - unanswered.sentNanos >= Math.max(allowedNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
     }
 

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Forwards {
     private static final int MAX_LOOKUPS = 65_536;
 
+    /// A writer takes a shorter list within any spare's patience.
+    private static final int LONG_LIST = 5_000;
+
     private record Wanted(long deadlineNanos, CompletableFuture<@Nullable Errand> future) {}
 
     /// @param isRepeat an earlier life or writer has had it, which this writer may know nothing of
@@ -41,6 +44,7 @@ final class Forwards {
     private final Forwarded forwarded = new Forwarded();
     private @Nullable Line line;
     private long nextNumber;
+    private int operationsInLongLists;
 
     Forwards(Loop loop, Floor floor, Callers callers, EarlyCertificates early) {
         this.early = early;
@@ -55,6 +59,7 @@ final class Forwards {
         unsent.clear();
         sent.clear();
         onTheLine.clear();
+        operationsInLongLists = 0;
         var dropped = List.copyOf(lookups.values());
         lookups.clear();
         dropped.forEach(wanted -> wanted.future.complete(null));
@@ -62,6 +67,11 @@ final class Forwards {
 
     boolean hasLookups() {
         return !lookups.isEmpty();
+    }
+
+    /// Of the calls that the writer has yet to answer.
+    int operationsInLongLists() {
+        return operationsInLongLists;
     }
 
     void submit(Submission submission) {
@@ -145,6 +155,7 @@ final class Forwards {
             long number = nextNumber++;
             sent.put(number, new Sent(next, next.mayBeSigned()));
             onTheLine.add(next);
+            if (next.size() > LONG_LIST) operationsInLongLists += next.size();
             next.forwarded();
             var operations = new Bytes(next.operations());
             long leftNanos = leftUntil(next.deadlineNanos());
@@ -169,6 +180,7 @@ final class Forwards {
         if (call == null) return;
         Submission submission = call.submission;
         onTheLine.remove(submission);
+        if (submission.size() > LONG_LIST) operationsInLongLists -= submission.size();
         if (submitted.runs().stream().mapToLong(Errand.Run::length).sum() != submission.size()) return;
         submission.lookedAt();
         int position = 0;

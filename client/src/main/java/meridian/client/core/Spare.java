@@ -320,7 +320,8 @@ final class Spare {
         if (opening == null || !isNeeded()) return false;
         boolean isFirst = opening.equals(Hash.ZERO);
         boolean isStarting = tenure.isOpening();
-        if (!(isFirst || failover.hasWriterFailed(loop.nanoTime())) || !tenure.succeed(opening)) return false;
+        boolean isDue = isFirst || failover.hasWriterFailed(forwards.operationsInLongLists(), loop.nanoTime());
+        if (!isDue || !tenure.succeed(opening)) return false;
         if (isStarting) failover.opened(loop.nanoTime());
         else failover.tookOver(loop.nanoTime());
         readHead.run();

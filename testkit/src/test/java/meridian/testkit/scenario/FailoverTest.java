@@ -33,6 +33,7 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,6 +103,20 @@ class FailoverTest {
                 100_000 / 7,
                 many.stream().takeWhile(each -> each.answer().isApplied()).count());
         assertEquals(Status.DECLINED, await(waiting).status());
+    }
+
+    /// The pause stands for the time that the writer takes over the list.
+    @ParameterizedTest
+    @CsvSource({"300, 0", "3000, 1"})
+    void aWriterIsGivenTimeForALongListThatTheSpareHasSent(int pauseMillis, int takeovers) {
+        List<Payment> many = bank.submitAt(
+                spare, Stream.generate(() -> transfer(1)).limit(30_000).toList());
+        Runnable cure = fail(writer, Failure.FROZEN);
+        consortium.runFor(ofMillis(pauseMillis));
+        cure.run();
+        consortium.await("the answers", many.getLast()::isCertified);
+
+        assertEquals(takeovers, spare.takeovers());
     }
 
     @ParameterizedTest
