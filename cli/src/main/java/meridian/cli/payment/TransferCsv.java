@@ -6,7 +6,10 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.Cells;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.gateway.json.Orders;
@@ -19,6 +22,9 @@ import meridian.protocol.operation.Reference;
 final class TransferCsv {
     private static final Columns COLUMNS =
             Columns.needing("id", "from", "to", "amount").allowing("deadline_ms", "reference", "linked", "currency");
+
+    private static final Pattern FOREIGN_AMOUNT =
+            Pattern.compile("[\\p{L}\\p{Sc}\\h]{0,5}([0-9][0-9.,'’\\h]{0,31})[\\p{L}\\p{Sc}]{0,4}");
 
     private final Spellings spellings;
     private final Transfers transfers;
@@ -56,20 +62,27 @@ final class TransferCsv {
                     id,
                     row.get("from", spellings::accountText),
                     row.get("to", spellings::accountText),
-                    row.get("amount", text -> amountAsWritten(text, isOurCurrency)));
+                    row.get("amount", isOurCurrency ? this::ownAmount : this::foreignAmount));
             String unknownBank = from.isEmpty() ? "unknown_payer_bank" : "unknown_payee_bank";
             transfers.addInvalid(asWritten, isOurCurrency ? unknownBank : "wrong_currency");
         }
         if (!isLinked) closeGroup();
     }
 
-    /// Another currency may have more decimals than the ledger's.
-    private String amountAsWritten(String text, boolean isOurCurrency) {
+    private String ownAmount(String text) {
+        return spellings.format(spellings.amount(text));
+    }
+
+    /// Another currency has a symbol of its own, and may have more decimals than the ledger's. What could then mean two
+    /// amounts stays as it is.
+    private String foreignAmount(String text) {
+        Matcher parts = FOREIGN_AMOUNT.matcher(text);
+        if (!parts.matches()) return ownAmount(text);
+        String number = Cells.trim(parts.group(1));
         try {
-            return spellings.format(spellings.amount(text));
-        } catch (IllegalArgumentException e) {
-            if (isOurCurrency || !text.matches("[0-9]{1,18}[.,][0-9]{1,5}")) throw e;
-            return text.replace(',', '.');
+            return ownAmount(number);
+        } catch (IllegalArgumentException _) {
+            return number.matches("[0-9]+,([0-9]{1,2}|[0-9]{4,})") ? number.replace(',', '.') : number;
         }
     }
 

@@ -56,9 +56,12 @@ final class Transfers implements PaymentFile {
         if (transfer.linked()) linked.set(row);
     }
 
-    /// One that this ledger cannot take. It is shown, and never sent.
+    /// One that this ledger cannot take. It is shown, and never sent. An amount that is no plain decimal adds nothing
+    /// to the total.
     void addInvalid(Order asWritten, String reason) {
-        invalidByRow.put(nextRow(new BigDecimal(asWritten.amount())), new Invalid(asWritten, reason));
+        boolean isPlain = asWritten.amount().matches("[0-9]+(\\.[0-9]+)?");
+        int row = nextRow(isPlain ? new BigDecimal(asWritten.amount()) : BigDecimal.ZERO);
+        invalidByRow.put(row, new Invalid(asWritten, reason));
     }
 
     /// Keeps these rows from being sent. One that is invalid already keeps its own reason.

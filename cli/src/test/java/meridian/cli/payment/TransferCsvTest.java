@@ -84,6 +84,65 @@ class TransferCsvTest {
                         .size());
     }
 
+    /// `ID` stands for an id, and `A` and `B` for accounts.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id,from,to,#note,amount,#checked    | ID,A,B,Invoices 12,13,75.50            | true  | false
+        id;from;to;#note;amount;#checked    | ID;A;B;Invoices 12;13;75,50            | true  | false
+        id,from,to,#note,amount,#a,#b       | ID,A,B,Invoices 12,13,and more,75.50   | true  | false
+        id,from,to,#note,amount,reference   | ID,A,B,Paid 12.50,13.75,7550           | true  | false
+        id,from,to,reference,amount,#a      | ID,A,B,12,13.00,EUR 75.50              | true  | false
+        id,from,to,#note,amount,#a          | ID,A,B,Invoices 12,13.00,"1,250"       | true  | false
+        id,amount,from,#note,to,#a          | ID,5.00,A,not B02-7,B02-8,B            | true  | true
+        id,from,to,#note,amount,#checked    | ID,A,B,Rent,75.50,yes                  | false | false
+        id,from,to,#note,amount,#checked    | ID,A,B,Rent,75.50                      | false | false
+        id,from,to,#note,amount,#fee        | ID,A,B,"Invoices 12,13",75.50,0.25     | false | false
+        id,from,to,#note,amount,#fee        | ID,A,B,,75.50,0.25                     | false | false
+        id,from,to,#note,amount,#gross      | ID,A,B,Rent,75.50,75.50                | false | false
+        id,from,to,#note,amount,#date       | ID,A,B,Rent,75.50,07.01.2027           | false | false
+        id,from,to,#note,amount,deadline_ms | ID,A,B,Rent,75.50,1799340000000        | false | false
+        id,from,to,#note,currency,amount,#a | ID,A,B,Rent,EUR,75.50,0.25             | false | false
+        id,#payer,from,#payee,to,amount,#a,#b | ID,Ann,A,Bob,B,75.50,0.25,3.00       | false | false
+        #note,id,from,to,amount,#fee        | Rent,ID,A,B,75.50,0.25                 | false | false
+        """)
+    void aRowThatASeparatorInItsTextMayHaveShiftedIsRefused(
+            String header, String row, boolean isRefused, boolean isRefusedDespiteATotal) {
+        String cells = row.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
+        byte[] file = (header + "\n" + cells + "\n").getBytes(UTF_8);
+        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+        for (boolean hasTotal : List.of(false, true)) {
+            Executable read = () -> TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, hasTotal);
+            if (hasTotal ? isRefusedDespiteATotal : isRefused) {
+                var refusal = assertThrows(MalformedException.class, read);
+                assertTrue(String.valueOf(refusal.getMessage()).contains("row 2: its"), refusal::getMessage);
+            } else {
+                assertDoesNotThrow(read);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        $12.00     | USD | 12.00    | 17.00
+        12,00 CHF  | CHF | 12.00    | 17.00
+        1,250      | JPY | 1,250    | 5.00
+        ¥1,250,000 | JPY | 1250000.00 | 1250005.00
+        1,250.125  | KWD | 1,250.125 | 5.00
+        0.125      | KWD | 0.125    | 5.125
+        """)
+    void anotherCurrencysAmountStopsNoOtherRowAndIsNotGuessedAt(
+            String amount, String currency, String shown, String total) throws IOException {
+        String text = "id,from,to,amount,currency\n%s,B01-1,B02-1,5,EUR\n%<s,B01-1,B02-1,\"%s\",%s\n"
+                .formatted(ID, amount, currency);
+        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+
+        Transfers read = TransferCsv.read("pay.csv", new ByteArrayInputStream(text.getBytes(UTF_8)), spellings, false);
+
+        assertEquals("wrong_currency", read.whyInvalid(1));
+        assertEquals(shown, read.order(1).amount());
+        assertEquals(total, read.total().toPlainString());
+    }
+
     @Test
     void everyFieldOfATransferOverHttpIsAColumn() throws IOException {
         assertEquals(

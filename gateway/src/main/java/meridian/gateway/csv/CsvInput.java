@@ -118,6 +118,7 @@ public final class CsvInput {
         var last = new LastRow(header, summed);
         var points = new Points(header.isCommaSeparated());
         var splits = new SplitAmounts(header, columns);
+        var shifted = new ShiftedCells(header, columns);
         boolean hasThreeDecimals = summed != null && summed.decimals() == 3;
         boolean endsInData = false;
         try (CSVParser parser = CSVParser.parse(lines, header.format())) {
@@ -131,6 +132,7 @@ public final class CsvInput {
                 if (summed != null && checkTotal(row, summed)) continue;
                 requireNothingUnread(cells, header);
                 rows.accept(row);
+                shifted.requireOneReading(row, cells);
                 if (summed != null) addToSum(row, summed);
                 if (summed != null && hasThreeDecimals) points.see(row, row.text(summed.column()));
                 splits.see(row, cells);
