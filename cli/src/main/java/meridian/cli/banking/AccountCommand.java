@@ -15,6 +15,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.banking.Sending.Request;
+import meridian.cli.consortium.BankNames;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
@@ -43,13 +44,11 @@ public final class AccountCommand extends CommandGroup {
         Path file;
 
         /// The whole file is read first, so that a malformed one changes nothing.
-        List<String> firsts(Spellings spellings) throws IOException {
+        List<String> firsts(BankNames names) throws IOException {
             if (written.isEmpty() == (file == null)) throw new CommandFailure("give either ACCOUNT or --file");
-            if (file == null)
-                return written.stream().map(spellings::accountText).toList();
+            if (file == null) return written.stream().map(names::account).toList();
             var listed = new ArrayList<String>();
-            CsvInput.read(
-                    file, Columns.needing("account"), row -> listed.add(row.get("account", spellings::accountText)));
+            CsvInput.read(file, Columns.needing("account"), row -> listed.add(row.get("account", names::account)));
             if (listed.isEmpty()) throw new CommandFailure(file + " lists no accounts");
             return listed;
         }
@@ -78,7 +77,7 @@ public final class AccountCommand extends CommandGroup {
     private static void change(Kind kind, Sending sending, Accounts accounts) throws IOException, InterruptedException {
         if (accounts.count < 1) throw new CommandFailure("--count must be at least 1");
         boolean single = accounts.written.size() == 1 && accounts.count == 1;
-        List<String> firsts = accounts.firsts(sending.spellings());
+        List<String> firsts = accounts.firsts(sending.names());
         for (String first : firsts) {
             if (accounts.count - 1 > AccountId.MAX_NUMBER - numberOf(first)) {
                 throw new CommandFailure("account numbers end at " + AccountId.MAX_NUMBER);

@@ -30,9 +30,11 @@ import tools.jackson.databind.JsonNode;
 record DayReports(Cluster cluster, ClusterHttp http, long day) {
     /// `subject` is a bank, or one of its accounts.
     void printStatement(String subject, String format, @Nullable LocalDate date) throws InterruptedException {
-        String bank = subject.split("-", -1)[0];
+        String written = subject.split("-", -1)[0];
+        String bank = cluster.ownBank(written);
+        String account = bank + subject.substring(written.length());
         String query = "?format=" + URLEncoder.encode(format, UTF_8) + (date == null ? "" : "&date=" + date)
-                + (bank.equals(subject) ? "" : "&account=" + URLEncoder.encode(subject, UTF_8));
+                + (bank.equals(account) ? "" : "&account=" + URLEncoder.encode(account, UTF_8));
         var hasBegun = new AtomicBoolean();
         await(
                 bank,
@@ -50,7 +52,7 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
     void printPositions(List<String> chosen, boolean byPair) throws InterruptedException {
         List<String> banks = chosen.isEmpty()
                 ? cluster.gateways().stream().map(Entry::bank).toList()
-                : chosen.stream().distinct().toList();
+                : chosen.stream().map(cluster::ownBank).distinct().toList();
         var asked = banks.stream()
                 .map(bank -> start(() -> positionsOf(bank, chosen.isEmpty())))
                 .toList();

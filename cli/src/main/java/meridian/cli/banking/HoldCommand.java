@@ -99,7 +99,8 @@ public final class HoldCommand extends CommandGroup {
                     String bank)
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
-        String path = "/v1/holds/" + Spellings.id(id) + "?payer_bank=" + URLEncoder.encode(payer, UTF_8);
+        String path = "/v1/holds/" + Spellings.id(id) + "?payer_bank="
+                + URLEncoder.encode(bank == null ? cluster.ownBank(payer) : payer, UTF_8);
         try (var http = new ClusterHttp(cluster)) {
             JsonNode hold = Json.parse(new BankGateway(cluster, http, bank == null ? payer : bank).get(path));
             new CsvOutput(

@@ -25,6 +25,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.consortium.BankNames;
 import meridian.cli.csv.Spellings;
 import meridian.cli.payment.AnswerTable;
 import meridian.cli.payment.AwaitOption;
@@ -76,13 +77,19 @@ final class Sending {
     int timeoutSeconds = 15;
 
     private @Nullable Spellings spellings;
+    private @Nullable BankNames names;
     private @Nullable Deadline deadline;
     private @Nullable UUID parsedId;
     private @Nullable AnswerTable out;
     private volatile @Nullable Answer leftOpen;
 
     String account(String text) throws IOException {
-        return spellings().accountText(text);
+        return names().account(text);
+    }
+
+    BankNames names() throws IOException {
+        if (names == null) names = new BankNames(dir.open());
+        return names;
     }
 
     String amount(String text) throws IOException {

@@ -118,6 +118,16 @@ public record Cluster(Path dir, ClusterFile file) {
         return named(nodes(), name, "node");
     }
 
+    /// The name of the one bank of this folder that is spelt so in some letter case, or else what was written.
+    public String ownBank(String written) {
+        List<String> alike = gateways().stream()
+                .map(Entry::bank)
+                .filter(written::equalsIgnoreCase)
+                .distinct()
+                .toList();
+        return alike.size() == 1 ? alike.getFirst() : written;
+    }
+
     public Optional<Entry> gatewayOf(String bank) {
         return gateways().stream().filter(entry -> entry.bank().equals(bank)).findFirst();
     }

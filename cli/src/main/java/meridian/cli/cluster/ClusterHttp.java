@@ -29,6 +29,7 @@ import javax.net.ssl.TrustManagerFactory;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.gateway.api.Api;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -85,7 +86,7 @@ public final class ClusterHttp implements AutoCloseable {
                     .toMillis();
             HttpResponse<byte[]> answer = coming.get(patience, TimeUnit.MILLISECONDS);
             if (answer.statusCode() == 200) return answer;
-            throw failure(target, answer.statusCode(), answer.body());
+            throw failure(target, answer, answer.body());
         } catch (TimeoutException e) {
             throw new Unanswered(target, new HttpTimeoutException("the answer did not end"));
         } catch (ExecutionException e) {
@@ -102,7 +103,7 @@ public final class ClusterHttp implements AutoCloseable {
             HttpResponse<InputStream> answer = client.send(request.build(), BodyHandlers.ofInputStream());
             if (answer.statusCode() == 200) return answer;
             try (InputStream body = answer.body()) {
-                throw failure(target, answer.statusCode(), body.readNBytes(MAX_ERROR_BYTES));
+                throw failure(target, answer, body.readNBytes(MAX_ERROR_BYTES));
             }
         } catch (IOException e) {
             throw new Unanswered(target, e);
@@ -126,18 +127,28 @@ public final class ClusterHttp implements AutoCloseable {
         floor.accumulateAndGet(height, Math::max);
     }
 
-    private static CommandFailure failure(Entry target, int status, byte[] body) {
+    /// Whether the gateway that answered sees no quorum, so that another may know better.
+    public static boolean isStale(HttpResponse<?> answer) {
+        return answer.headers().firstValue(Api.STALE_HEADER).isPresent();
+    }
+
+    private static CommandFailure failure(Entry target, HttpResponse<?> answer, byte[] body) {
+        int status = answer.statusCode();
         String cause = target + " answered " + status + reasonIn(body);
-        if (status == 404) return new Absent(cause, errorIn(body));
+        if (status == 404) {
+            String asOf = isStale(answer) ? fieldIn(body, "as_of") : "";
+            String when = asOf.isEmpty() ? "" : " (at height " + asOf + ")";
+            return new Absent(cause + when, fieldIn(body, "error"), isStale(answer));
+        }
         if (status == 401 || status == 403) return new Denied(cause);
         return status == 202 || status == 408 || status == 429 || status >= 500
                 ? new NotNow(cause)
                 : new CommandFailure(cause);
     }
 
-    private static String errorIn(byte[] body) {
+    private static String fieldIn(byte[] body, String name) {
         try {
-            return JsonMapper.shared().readTree(body).path("error").asString("");
+            return JsonMapper.shared().readTree(body).path(name).asString("");
         } catch (JacksonException notJson) {
             return "";
         }
@@ -184,10 +195,17 @@ public final class ClusterHttp implements AutoCloseable {
     /// The process serves, and has no such thing.
     public static final class Absent extends CommandFailure {
         private final String error;
+        private final boolean isStale;
 
-        Absent(String cause, String error) {
+        Absent(String cause, String error, boolean isStale) {
             super(cause);
             this.error = error;
+            this.isStale = isStale;
+        }
+
+        /// See [ClusterHttp#isStale].
+        public boolean isStale() {
+            return isStale;
         }
 
         /// The server's code, such as `unknown_id`, or empty.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.Download;
 import meridian.cli.Subcommand;
@@ -49,10 +50,21 @@ public final class ExportCommand implements Subcommand {
         Entry node = cluster.node(name);
         try (var http = new ClusterHttp(cluster)) {
             HttpResponse<InputStream> answer = http.open(node, ClusterHttp.request(node, path(), TIMEOUT));
-            Download.print(answer.body(), "the export");
+            print(http, node, answer.body());
             answer.headers().firstValue("Meridian-Height").ifPresent(height -> Terminal.note("At height " + height));
         }
         return 0;
+    }
+
+    private static void print(ClusterHttp http, Entry node, InputStream body) throws InterruptedException {
+        try {
+            var _ = new Vigil(http, "/health").whileAlive(node, List.of(), () -> {
+                Download.print(body, "the export");
+                return true;
+            });
+        } catch (Vigil.Silent e) {
+            throw new CommandFailure("the export is incomplete: " + e.getMessage(), e);
+        }
     }
 
     private String path() {

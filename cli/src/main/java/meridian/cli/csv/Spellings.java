@@ -2,7 +2,6 @@ package meridian.cli.csv;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -89,7 +88,7 @@ public final class Spellings {
         List<String> alike = banks.stream().filter(name::equalsIgnoreCase).toList();
         if (alike.size() > 1)
             throw new IllegalArgumentException("'" + name + "' could be " + String.join(" or ", alike));
-        return bankIndexes.getOrDefault(name.toUpperCase(Locale.ROOT), -1);
+        return alike.isEmpty() ? -1 : banks.indexOf(alike.getFirst());
     }
 
     public List<String> banks() {

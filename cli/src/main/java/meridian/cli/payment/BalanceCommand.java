@@ -8,6 +8,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.consortium.BankNames;
 import meridian.cli.csv.Spellings;
 import meridian.protocol.json.Json;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class BalanceCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         Spellings spellings = Spellings.of(cluster.genesis());
-        String account = spellings.accountText(written);
+        String account = new BankNames(cluster).account(written);
         if (proofFile != null) OutputFiles.requireWritable(proofFile);
         try (var http = new ClusterHttp(cluster)) {
             JsonNode answer = new BankGateway(cluster, http, Spellings.bankOf(account))

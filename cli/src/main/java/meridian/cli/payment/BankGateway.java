@@ -22,7 +22,6 @@ import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
-import meridian.gateway.api.Api;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.json.Json;
@@ -65,7 +64,7 @@ public final class BankGateway {
         this.await = await;
         this.cluster = cluster;
         this.http = http;
-        List<Entry> gateways = cluster.gatewaysOf(bank);
+        List<Entry> gateways = cluster.gatewaysOf(cluster.ownBank(bank));
         if (gateways.isEmpty())
             throw new CommandFailure("unknown bank " + bank + ": " + cluster.dir() + " has no gateway of it");
         addresses = new Addresses(gateways);
@@ -183,14 +182,13 @@ public final class BankGateway {
     private Found read(Entry gateway, String path) throws InterruptedException {
         try {
             var answer = http.fetch(gateway, ClusterHttp.request(gateway, path, READ_TIMEOUT), deadline.forAnswer());
-            return new Found(
-                    answer::body, answer.headers().firstValue(Api.STALE_HEADER).isPresent());
+            return new Found(answer::body, ClusterHttp.isStale(answer));
         } catch (ClusterHttp.Absent absent) {
             return new Found(
                     () -> {
                         throw absent;
                     },
-                    false);
+                    absent.isStale());
         }
     }
 

@@ -14,6 +14,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.consortium.BankNames;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.client.Status;
@@ -70,10 +71,11 @@ public final class PayCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         Spellings spellings = Spellings.of(cluster.genesis());
+        var names = new BankNames(cluster);
         var order = new Order(
                 Spellings.id(id),
-                spellings.accountText(from),
-                spellings.accountText(to),
+                names.account(from),
+                names.account(to),
                 spellings.format(Amount.parse(amount, spellings.decimals())),
                 deadline == null ? null : deadline.toEpochMilli(),
                 reference == null ? null : new Reference(reference).hex(),

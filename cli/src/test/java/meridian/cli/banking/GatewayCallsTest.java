@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.ExportCommand;
 import meridian.cli.cluster.Startup;
 import meridian.cli.payment.BankGateway;
 import meridian.client.Status;
@@ -142,18 +144,69 @@ class GatewayCallsTest {
 
     @Test
     void aStaleReadIsTakenOnlyIfTheOtherGatewayHasNoBetter() throws Exception {
-        server.createContext("/gateway-1", exchange -> {
-            try (exchange) {
-                exchange.getResponseHeaders().add(Api.STALE_HEADER, "true");
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write("{\"height\": 7}".getBytes(UTF_8));
-            }
-        });
+        writerAnswersStale(200, "{'height': 7}");
         answers.addAll(List.of("503 {}", "200 {'height': 9}"));
         var gateway = new BankGateway(cluster, http, "B01");
 
         assertEquals(7, gateway.balance("B01-1", 7, true, false).path("height").asLong());
         assertEquals(9, gateway.balance("B01-1", 7, true, false).path("height").asLong());
+    }
+
+    @Test
+    void soIsAStaleAnswerThatThereIsNoSuchThingWhichThenNamesItsHeight() throws Exception {
+        writerAnswersStale(404, "{'error': 'unknown_account', 'message': 'there is no such account', 'as_of': 8}");
+        answers.addAll(List.of("503 {}", "200 {'height': 9}"));
+        var gateway = new BankGateway(cluster, http, "B01");
+
+        var absent = assertThrows(ClusterHttp.Absent.class, () -> gateway.balance("B01-1", 7, true, false));
+        assertEquals(9, gateway.balance("B01-1", 7, true, false).path("height").asLong());
+        assertEquals("gateway-1 answered 404: there is no such account (at height 8)", absent.getMessage());
+    }
+
+    @Test
+    void aBankOfTheFolderIsNamedInAnyLetterCase() throws Exception {
+        answers.addAll(List.of("200 {}", "200 account"));
+        new BankGateway(cluster, http, "b02").get("/v1/ledger");
+        new DayReports(cluster, http, 1).printStatement("b02-7", "csv", null);
+
+        assertEquals(
+                List.of("/gateway-2/v1/ledger", "/gateway-2/v1/days/1/statement?format=csv&account=B02-7"),
+                List.copyOf(asked));
+    }
+
+    @Test
+    void anExportEndsWhenItsNodeStopsInTheMiddleOfIt() throws Exception {
+        server.createContext("/core-1/v1/exports", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+        });
+        answers.addAll(List.of(HANG_UP, HANG_UP));
+        var nodes = List.of(gateway("core-1", "B01"));
+        new Cluster(
+                        cluster.dir(),
+                        new ClusterFile(1, "genesis.json", 1, 1, false, null, null, nodes, List.of(), List.of()))
+                .save();
+        var export = CommandLine.populateCommand(
+                new ExportCommand(),
+                "BALANCES",
+                "--node",
+                "core-1",
+                "--dir",
+                cluster.dir().toString());
+
+        var failure = assertTimeoutPreemptively(
+                Duration.ofSeconds(50), () -> assertThrows(CommandFailure.class, export::call));
+        assertTrue(String.valueOf(failure.getMessage()).startsWith("the export is incomplete"), failure::getMessage);
+    }
+
+    private void writerAnswersStale(int status, String body) {
+        server.createContext("/gateway-1", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add(Api.STALE_HEADER, "true");
+                exchange.sendResponseHeaders(status, 0);
+                exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+            }
+        });
     }
 
     private Status sendAsB01(String... scripted) throws InterruptedException {

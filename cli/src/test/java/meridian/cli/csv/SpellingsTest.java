@@ -13,6 +13,14 @@ class SpellingsTest {
     private static final Spellings EUROS = new Spellings("EUR", 2, List.of("B01"));
 
     @Test
+    void aBankIsNamedInAnyLetterCase() {
+        var spellings = new Spellings("EUR", 2, List.of("B01", "Alder"));
+        assertEquals("Alder-1", spellings.accountText("alder-1"));
+        assertEquals("Alder-1", spellings.accountText("ALDER-1"));
+        assertEquals("B01-1", spellings.accountText("b01-1"));
+    }
+
+    @Test
     void aSpellingThatFitsTwoBanksNamesNeither() {
         var twins = new Spellings("EUR", 2, List.of("ALDER", "Alder"));
         assertEquals(1, twins.account("Alder-1").bank());

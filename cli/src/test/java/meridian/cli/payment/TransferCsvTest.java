@@ -107,7 +107,8 @@ class TransferCsvTest {
         """)
     void aRowThatASeparatorInItsTextMayHaveShiftedIsRefused(
             String header, String row, boolean isRefused, boolean isRefusedDespiteATotal) {
-        String cells = row.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
+        String cells =
+                row.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
         byte[] file = (header + "\n" + cells + "\n").getBytes(UTF_8);
         var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
         for (boolean hasTotal : List.of(false, true)) {

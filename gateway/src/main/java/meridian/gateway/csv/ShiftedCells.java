@@ -33,8 +33,12 @@ final class ShiftedCells {
         names = header.names();
         separator = header.format().getDelimiterString();
         lastNeeded = columns.required().stream().mapToInt(names::indexOf).max().orElseThrow();
-        firstText = IntStream.range(0, lastNeeded).filter(this::isText).findFirst().orElse(-1);
-        shiftsOnlyOne = columns.required().stream().filter(name -> names.indexOf(name) > firstText).count() == 1;
+        firstText =
+                IntStream.range(0, lastNeeded).filter(this::isText).findFirst().orElse(-1);
+        shiftsOnlyOne = columns.required().stream()
+                        .filter(name -> names.indexOf(name) > firstText)
+                        .count()
+                == 1;
     }
 
     void requireOneReading(CsvInput.Row row, CSVRecord cells) {
@@ -77,11 +81,14 @@ final class ShiftedCells {
         if (sum != null && sum.column().equals(names.get(column))) {
             if (other.equals(cell)) return !shiftsOnlyOne;
             if (sum.isVouchedFor()) return false;
-            boolean isDeadline = names.indexOf("deadline_ms") == otherColumn && TIME_MS.matcher(other).matches();
+            boolean isDeadline = names.indexOf("deadline_ms") == otherColumn
+                    && TIME_MS.matcher(other).matches();
             return !isDeadline && isAmount(other, sum);
         }
         if (cell.isEmpty() || other.isEmpty()) return !columns.required().contains(names.get(column));
-        return SHAPES.stream().allMatch(shape -> shape.matcher(cell).matches() == shape.matcher(other).matches());
+        return SHAPES.stream()
+                .allMatch(shape ->
+                        shape.matcher(cell).matches() == shape.matcher(other).matches());
     }
 
     private static boolean isAmount(String text, Columns.Sum sum) {

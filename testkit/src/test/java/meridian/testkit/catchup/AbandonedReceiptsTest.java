@@ -57,8 +57,8 @@ class AbandonedReceiptsTest {
     void aGatewayTakesNoProofOfTheAbandonedBranch() {
         var lies = new ArrayList<>(abandonedReplies.subList(0, 1));
         kept.network().alter(sent -> {
-            if (!(sent.message() instanceof Reply reply && reply.finding() instanceof Finding.BatchAt) || lies.isEmpty())
-                return List.of(sent.message());
+            if (!(sent.message() instanceof Reply reply && reply.finding() instanceof Finding.BatchAt)
+                    || lies.isEmpty()) return List.of(sent.message());
             Reply lie = lies.removeFirst();
             return List.of(new Reply(reply.id(), List.of(), lie.anchor(), lie.finding()));
         });

@@ -1,0 +1,61 @@
+package meridian.cli.cluster;
+
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import meridian.cli.Causes;
+import meridian.cli.CommandFailure;
+import meridian.cli.cluster.ClusterFile.Entry;
+
+/// Waits for a read that may take hours. No timeout could tell that from a frozen process, so the process is asked for
+/// its health meanwhile.
+public record Vigil(ClusterHttp http, String healthPath) {
+    private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+    private static final Duration SILENCE = Duration.ofSeconds(2);
+
+    /// When there is no other process to go on to.
+    private static final Duration LAST_SILENCE = Duration.ofSeconds(30);
+
+    private static final int WELL = 200;
+    private static final int NO_ANSWER = 0;
+
+    /// @throws Silent once the target answers nothing, or is unwell while one of the others is well
+    public <T> T whileAlive(Entry target, List<Entry> others, Callable<T> step) throws InterruptedException {
+        var task = new FutureTask<>(step);
+        Thread.startVirtualThread(task);
+        try {
+            while (true) {
+                try {
+                    return task.get(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException _) {
+                    int health = healthOf(target, others.isEmpty() ? LAST_SILENCE : SILENCE);
+                    boolean isLeft = health == NO_ANSWER
+                            || (health != WELL && others.stream().anyMatch(other -> healthOf(other, SILENCE) == WELL));
+                    if (isLeft && !task.isDone()) throw new Silent(target);
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new CommandFailure(Causes.describe(e), e);
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    private int healthOf(Entry target, Duration timeout) {
+        return http.probe(target, healthPath, timeout)
+                .join()
+                .map(HttpResponse::statusCode)
+                .orElse(NO_ANSWER);
+    }
+
+    public static final class Silent extends CommandFailure {
+        Silent(Entry target) {
+            super(target + " has stopped answering at " + target.url());
+        }
+    }
+}
