@@ -24,6 +24,8 @@ public record Vigil(ClusterHttp http, String healthPath) {
     private static final int WELL = 200;
     private static final int NO_ANSWER = 0;
 
+    /// Runs the step, and returns its result.
+    ///
     /// @throws Silent once the target answers nothing, or is unwell while one of the others is well
     public <T> T whileAlive(Entry target, List<Entry> others, Callable<T> step) throws InterruptedException {
         var task = new FutureTask<>(step);
