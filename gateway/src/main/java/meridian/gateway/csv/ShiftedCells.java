@@ -95,7 +95,7 @@ final class ShiftedCells {
         if (text.chars().noneMatch(Character::isDigit)) return false;
         if (NUMBER.matcher(text).matches()) return true;
         try {
-            sum.minorUnits().applyAsLong(text);
+            var _ = sum.minorUnits().applyAsLong(text);
             return true;
         } catch (IllegalArgumentException _) {
             return false;
