@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -70,13 +71,13 @@ public record Cluster(Path dir, ClusterFile file) {
     }
 
     /// Where these processes look for a file that lies beside their genesis, with each place once.
-    public List<Path> besideGenesis(List<Entry> processes, String name) {
-        return processes.stream()
-                .map(process ->
-                        OwnSettings.pathOf(settingsOf(process), "genesis").orElseGet(this::genesisFile))
-                .map(genesis -> genesis.resolveSibling(name))
-                .distinct()
-                .toList();
+    public List<Path> besideGenesis(List<Entry> processes, String name) throws IOException {
+        var places = new LinkedHashSet<Path>();
+        for (Entry process : processes) {
+            Path genesis = OwnSettings.pathOf(settingsOf(process), "genesis").orElseGet(this::genesisFile);
+            places.add(genesis.resolveSibling(".").toRealPath().resolve(name));
+        }
+        return List.copyOf(places);
     }
 
     public Genesis genesis() throws IOException {

@@ -45,7 +45,7 @@ final class OwnSettings {
     ///
     /// @throws StartupException if the settings do not say, since a guess could name an old copy
     static Optional<Path> pathOf(Path settings, String field) {
-        return read(settings, (json, file) -> file.path(json, field).normalize());
+        return read(settings, (json, file) -> file.path(json, field));
     }
 
     private static <T> Optional<T> read(Path settings, BiFunction<JsonNode, SettingsFile, T> field) {

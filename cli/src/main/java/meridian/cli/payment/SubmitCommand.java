@@ -120,7 +120,7 @@ public final class SubmitCommand implements Subcommand {
     }
 
     /// The one that the folder's gateways use, so that a message pays the same accounts either way.
-    private static Path directoryOf(Cluster cluster) {
+    private static Path directoryOf(Cluster cluster) throws IOException {
         List<Path> used = cluster.besideGenesis(cluster.gatewayProcesses(), Directory.NAME);
         if (used.size() > 1)
             throw new CommandFailure("the gateways read different directories, " + used + ": give them one 'genesis'");

@@ -180,7 +180,7 @@ final class Withdrawal {
     }
 
     /// The folder's own comes first, since commands go by it. A gateway looks beside its genesis.
-    private static List<Path> holds(Cluster cluster) {
+    private static List<Path> holds(Cluster cluster) throws IOException {
         var holds = new LinkedHashSet<>(List.of(cluster.dir().resolve(RosterFile.RESTART_PENDING)));
         holds.addAll(cluster.besideGenesis(cluster.gatewayProcesses(), RosterFile.RESTART_PENDING));
         return List.copyOf(holds);
