@@ -67,20 +67,33 @@ public final class Startup {
 
     /// Does all that a start does for a process that is not running, except to launch it.
     void prepareForSupervisor(Entry process) throws IOException, InterruptedException {
+        requireCounted(List.of(process));
         prepare(List.of(process));
         makeCacheInBackground();
     }
 
     private void start(List<Entry> wanted) throws IOException, InterruptedException {
-        List<Entry> stopped = wanted.stream()
+        List<Entry> down = wanted.stream()
                 .filter(process -> processes.find(process).isEmpty())
+                .toList();
+        List<Entry> stopped = down.stream()
+                .filter(process -> GatewayCount.objectionTo(cluster, process).isEmpty())
                 .toList();
         prepare(stopped);
         for (Entry process : stopped) {
             if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));
         }
         Unit.start(Unit.of(cluster, stopped));
+        requireCounted(down);
         await(wanted, this::listening);
+    }
+
+    private void requireCounted(List<Entry> starting) {
+        for (Entry process : starting) {
+            GatewayCount.objectionTo(cluster, process).ifPresent(objection -> {
+                throw objection;
+            });
+        }
     }
 
     private void prepare(List<Entry> stopped) throws IOException, InterruptedException {

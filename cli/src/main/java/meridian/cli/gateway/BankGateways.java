@@ -1,5 +1,7 @@
 package meridian.cli.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -11,10 +13,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.cli.cluster.GatewayCount;
 import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnPorts;
 import meridian.client.ClientSettings;
@@ -106,17 +110,22 @@ record BankGateways(Cluster cluster, String bank) {
 
         URI base = URI.create(writer.url());
         String url = base.getScheme() + "://" + base.getHost() + ":" + port;
+        int known = new GatewayCount(cluster, bank).known();
         for (Entry earlier : cluster.file().spares()) {
-            if (earlier.bank().equals(bank) && earlier.url().equals(url)) return earlier;
+            if (!earlier.bank().equals(bank) || !earlier.url().equals(url)) continue;
+            announce(known);
+            return earlier;
         }
         OwnPorts.requireFree(cluster, name, port);
-        int count = Math.max(part.path("gateways").asInt(0), all().size() + 1);
+        // A run that failed may have counted this spare already.
+        Path note = cluster.folderOf(writer).resolve("adding-spare-" + bank);
+        boolean isCounted = Files.exists(note) && Files.readString(note).equals(name + " " + known);
+        int count = isCounted ? known : known + 1;
         if (count > ClientSettings.MAX_GATEWAYS)
             throw new CommandFailure("the nodes admit " + ClientSettings.MAX_GATEWAYS + " gateways of a bank");
+        DurableFiles.replace(note, (name + " " + count).getBytes(UTF_8));
         part.put("gateways", count);
-        for (Entry gateway : all()) {
-            if (isLocal(gateway)) announce(gateway, count);
-        }
+        announce(count);
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
         FolderStore.passNotesOn(GatewaySettings.read(cluster.settingsOf(writer)).data(), cluster.folderOf(spare));
@@ -125,7 +134,15 @@ record BankGateways(Cluster cluster, String bank) {
                 cluster.gateways(),
                 Stream.concat(cluster.file().spares().stream(), Stream.of(spare))
                         .toList());
+        Files.delete(note);
         return spare;
+    }
+
+    private void announce(int count) throws IOException, InterruptedException {
+        List<Entry> local = all().stream().filter(this::isLocal).toList();
+        for (Entry gateway : local) announce(gateway, count);
+        if (count > local.size() + 1)
+            Terminal.note("Raise the number to " + count + " at the gateways of " + bank + " that run elsewhere");
     }
 
     /// A gateway that takes itself for the only one must know better before the other can pay. Its settings come

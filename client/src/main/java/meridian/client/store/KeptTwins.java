@@ -8,15 +8,15 @@ import java.nio.file.Path;
 import meridian.transport.process.DurableFiles;
 
 /// How many other gateways of its bank this one has heard from at once, in any life.
-record KeptTwins(Path file) {
+public record KeptTwins(Path file) {
     private static final System.Logger LOG = System.getLogger(KeptTwins.class.getName());
 
-    static KeptTwins in(Path folder) {
+    public static KeptTwins in(Path folder) {
         return new KeptTwins(folder.resolve("twins"));
     }
 
     /// A file that cannot be read still shows that there was one.
-    int read() {
+    public int read() {
         if (!Files.exists(file)) return 0;
         try {
             return Math.max(1, Integer.parseInt(Files.readString(file).strip()));

@@ -24,6 +24,7 @@ import meridian.client.host.HostedGateway;
 import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.json.Json;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +68,55 @@ class FailedGatewayTest {
                 cluster.run("down");
             }
         }
+    }
+
+    @Test
+    void addSpareCountsAGatewayThatTheFolderDoesNotListAndItsOwnOnlyOnce(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
+            Path writer = dir.resolve("cluster/gateway-1");
+            stateGateways(writer, 2);
+            String add = "gateway add-spare B01 --port " + (portOfWriter(cluster) + 2);
+            try {
+                Path obstacle = Files.createFile(dir.resolve("cluster/gateway-2"));
+                assertEquals(1, cluster.run(add).exitCode());
+                Files.delete(obstacle);
+                cluster.run(add).succeeded();
+
+                assertEquals(3, statedGateways(writer));
+                assertEquals(3, statedGateways(dir.resolve("cluster/gateway-2")));
+            } finally {
+                cluster.run("down");
+            }
+        }
+    }
+
+    @Test
+    void aListedSpareDoesNotStartBesideAWriterThatNoLongerCountsIt(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
+            Path writer = dir.resolve("cluster/gateway-1");
+            String add = "gateway add-spare B01 --port " + (portOfWriter(cluster) + 2);
+            try {
+                cluster.run(add).succeeded();
+                cluster.run("down gateway-1 gateway-2").succeeded();
+                stateGateways(writer, 1);
+
+                cluster.run("up").failedWith("gateway-2 was not started");
+                eventually(
+                        "the writer pays",
+                        () -> cluster.run("pay B01-1 B02-1 1.00").exitCode() == 0);
+                cluster.run(add).succeeded();
+                assertEquals(2, statedGateways(writer));
+            } finally {
+                cluster.run("down");
+            }
+        }
+    }
+
+    private static void stateGateways(Path process, int count) throws IOException {
+        Path file = process.resolve(Cluster.SETTINGS);
+        var settings = Json.parse(Files.readAllBytes(file));
+        settings.path("banks").path(0).asObject().put("gateways", count);
+        Files.write(file, Json.toBytes(settings));
     }
 
     private static int statedGateways(Path process) {
