@@ -25,24 +25,29 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
+import meridian.replica.follower.Divergence;
 import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.SnapshotStore;
 import meridian.transport.process.DurableFiles;
+import org.jspecify.annotations.Nullable;
 
 /// Decides whose keys a node accepts. That is the ledger's roster, and the newest that the node has executed is kept
 /// on its disk, so that no restart lets a revoked key back in.
 ///
 /// `roster.json` only helps a node that is behind it to find the others. It may be false, so it gives way as soon as
-/// the node has executed as far as it claims, or is level with its peers. It never brings back a key
-/// that the node has seen revoked.
+/// the node has executed as far as it claims, or is level with its peers. The roster of a state that is being fetched
+/// helps in the same way, since the archives that must prove that state may be known only from it. Neither is kept, and
+/// neither brings back a key that the node has seen revoked.
 final class Pinning implements FollowerListener {
 
     private static final String FILE = "pinned";
 
     private static final System.Logger LOG = System.getLogger(Pinning.class.getName());
+
+    private record Unproved(long height, Roster roster) {}
 
     private final Path file;
     private final RosterFile given;
@@ -51,6 +56,7 @@ final class Pinning implements FollowerListener {
     private BooleanSupplier isLevel = () -> false;
     private volatile Roster own;
     private long ownHeight;
+    private @Nullable Unproved unproved;
     private boolean needsGiven;
     private boolean isKept;
     private volatile boolean isKnown;
@@ -83,9 +89,14 @@ final class Pinning implements FollowerListener {
     }
 
     synchronized Roster roster() {
-        if (!needsGiven) return own;
-        Roster roster = given.roster();
-        for (Node node : given.roster().nodes()) {
+        if (unproved != null && !(needsGiven && given.height() > unproved.height()))
+            return withoutRevoked(unproved.roster());
+        return needsGiven ? withoutRevoked(given.roster()) : own;
+    }
+
+    private Roster withoutRevoked(Roster offered) {
+        Roster roster = offered;
+        for (Node node : offered.nodes()) {
             // Not removed, since a member cannot be. Nobody holds this key.
             if (revoked.contains(node.identityKey()))
                 roster = roster.with(node.withIdentityKey(PublicKey.fromHex(
@@ -100,6 +111,19 @@ final class Pinning implements FollowerListener {
     }
 
     @Override
+    public synchronized void fetching(Commit commit, Roster roster) {
+        if (isBefore(commit.height(), roster, ownHeight, own) || isBeforeUnproved(commit, roster)) return;
+        unproved = new Unproved(commit.height(), roster);
+        network.accept(roster());
+    }
+
+    @Override
+    public synchronized void diverged(Divergence divergence) {
+        unproved = null;
+        network.accept(roster());
+    }
+
+    @Override
     public void fetched(Commit commit, Roster roster) {
         reached(commit, roster);
     }
@@ -110,16 +134,25 @@ final class Pinning implements FollowerListener {
     }
 
     synchronized void reached(Commit commit, Roster roster) {
-
-        // A replay passes through older rosters. A restart ceremony may go on from below the kept one.
-        if (commit.height() < ownHeight
-                && roster.committee().epoch() <= own.committee().epoch()) return;
+        if (isBefore(commit.height(), roster, ownHeight, own)) return;
+        boolean endsUnproved = unproved != null && !isBeforeUnproved(commit, roster);
         boolean endsGiven = needsGiven && (commit.height() >= given.height() || isLevel.getAsBoolean());
         boolean isNew = !roster.equals(own) || !isKept;
         if (isNew) keep(commit.height(), roster);
         if (endsGiven) needsGiven = false;
-        if (isNew || endsGiven) network.accept(roster());
+        if (endsUnproved) unproved = null;
+        if (isNew || endsGiven || endsUnproved) network.accept(roster());
         isKnown = true;
+    }
+
+    private boolean isBeforeUnproved(Commit commit, Roster roster) {
+        return unproved != null && isBefore(commit.height(), roster, unproved.height(), unproved.roster());
+    }
+
+    /// A replay passes through older rosters. A restart ceremony may go on from below a later one.
+    private static boolean isBefore(long height, Roster roster, long otherHeight, Roster other) {
+        return height < otherHeight
+                && roster.committee().epoch() <= other.committee().epoch();
     }
 
     private void keep(long height, Roster roster) {

@@ -12,6 +12,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.follower.Follower;
@@ -89,7 +90,7 @@ final class QuietStart {
             }
 
             @Override
-            public void fetching() {
+            public void fetching(Commit commit, Roster roster) {
                 quiet.needsOldBlocks();
             }
         });

@@ -23,6 +23,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.replica.follower.Divergence;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,6 +105,53 @@ class PinningTest {
         started(0).fetched(commit(10, 0), rotated);
 
         assertEquals(rotated, started(0).roster());
+    }
+
+    @Test
+    void anUnprovedStateSaysWhomToAskUntilTheNodeHasPassedIt() {
+        Pinning pinning = started(0);
+        var told = new ArrayList<Roster>();
+        pinning.tell(told::add, () -> false);
+        pinning.fetching(commit(20, 0), rotated);
+        assertEquals(List.of(rotated), told);
+
+        pinning.fetching(commit(15, 0), founding);
+        pinning.fetched(commit(15, 0), founding);
+        assertEquals(rotated, pinning.roster());
+        pinning.reached(commit(20, 0), founding);
+        assertEquals(founding, told.getLast());
+    }
+
+    @Test
+    void anUnprovedStateLeavesNothingBehind() {
+        Pinning pinning = started(0);
+        pinning.fetching(commit(20, 0), rotated);
+        assertEquals(founding, started(0).roster());
+
+        pinning.diverged(new Divergence(10, null, null));
+        assertEquals(founding, pinning.roster());
+    }
+
+    @Test
+    void norDoesItBringARevokedKeyBack() {
+        Pinning pinning = started(0);
+        pinning.reached(commit(10, 0), rotated);
+        pinning.fetching(commit(5, 0), founding);
+        assertEquals(rotated, pinning.roster());
+
+        pinning.fetching(commit(20, 0), founding);
+        assertNotEquals(
+                founding.requireNode("core").identityKey(),
+                pinning.roster().requireNode("core").identityKey());
+    }
+
+    @Test
+    void theLaterOfAFileAndAnUnprovedStateCounts() {
+        Pinning pinning = started(30);
+        pinning.fetching(commit(20, 0), rotated);
+        assertEquals(founding, pinning.roster());
+        pinning.fetching(commit(40, 0), rotated);
+        assertEquals(rotated, pinning.roster());
     }
 
     private Pinning started(long heightOfFile) {

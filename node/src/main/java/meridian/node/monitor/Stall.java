@@ -49,6 +49,12 @@ public record Stall(String reason, String detail, List<String> call) {
 
     private static Stall catchingUp(Observation seen) {
         CatchupStatus.Transfer transfer = seen.catchup().transfer();
+        if (transfer != null && transfer.awaitsProof()) {
+            String detail = "%s has fetched the state at height %d, and waits for an archive to prove that this"
+                            .formatted(seen.name(), transfer.height())
+                    + " follows on its own blocks";
+            return new Stall("awaiting_archive", detail, List.of());
+        }
         String progress = transfer == null
                 ? "is at height " + seen.follower().certifiedHeight() + " of "
                         + seen.catchup().targetHeight()

@@ -28,5 +28,10 @@ public record CatchupStatus(
     }
 
     /// A state transfer under way.
-    public record Transfer(long height, int chunksDone, int chunks, int peers) {}
+    public record Transfer(long height, int chunksDone, int chunks, int peers) {
+        /// Whether all that it lacks is the proof that the state follows on this node's own blocks.
+        public boolean awaitsProof() {
+            return chunksDone == chunks;
+        }
+    }
 }

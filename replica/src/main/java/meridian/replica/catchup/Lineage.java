@@ -14,6 +14,8 @@ import meridian.protocol.message.FollowMessage.Trace;
 import meridian.protocol.message.FollowMessage.WantTrace;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -59,6 +61,7 @@ final class Lineage {
     private final Loop loop;
     private final Set<Question> open = new LinkedHashSet<>();
     private @Nullable Jump jump;
+    private List<Peer.Node> introduced = List.of();
     private boolean isLoaded;
     private int turn;
     private long ledgerHeight;
@@ -70,6 +73,14 @@ final class Lineage {
         this.context = context;
         this.loop = context.follower().snapshots().loop();
         this.movedNanos = loop.nanoTime();
+    }
+
+    /// Asks the core and standby nodes of this later roster too, since the archives may all have joined meanwhile.
+    void introduce(Roster roster) {
+        introduced = roster.nodes().stream()
+                .filter(node -> !node.isWatcher())
+                .map(Node::peer)
+                .toList();
     }
 
     /// Runs `proceed` unless the state turns out to be of another branch.
@@ -181,7 +192,9 @@ final class Lineage {
     }
 
     private List<Peer.Node> keepers() {
-        return context.sources(true).stream().filter(context::mayHoldSeat).toList();
+        return context.sources(true).stream()
+                .filter(peer -> context.mayHoldSeat(peer) || introduced.contains(peer))
+                .toList();
     }
 
     private void load() {

@@ -12,8 +12,8 @@ import meridian.protocol.message.FollowMessage.SnapshotOffer;
 import meridian.protocol.message.FollowMessage.WantChunk;
 import meridian.protocol.message.FollowMessage.WantManifest;
 import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
-import meridian.replica.follower.FollowerListener;
 import meridian.replica.follower.FollowerStatus;
 import meridian.replica.follower.FollowerStatus.Phase;
 import meridian.replica.follower.Work;
@@ -59,6 +59,9 @@ final class StateTransfer {
     private boolean lookedForDraft;
     /// A complete download that waits for the [Lineage].
     private @Nullable Download complete;
+    /// The height of the last manifest whose roster was passed on.
+    private long introducedHeight;
+
     private @Nullable Asked asked;
     private @Nullable Download download;
     private long begunNanos;
@@ -95,6 +98,10 @@ final class StateTransfer {
         asked = null;
         try {
             Manifest manifest = check(head);
+            if (complete != null) {
+                introduce(manifest);
+                return;
+            }
             if (!isWanted(manifest)) {
                 // Either the offer was false, or replay has come closer meanwhile.
                 shunned.forLapse(from);
@@ -158,8 +165,27 @@ final class StateTransfer {
             shunned.forLapse(silent);
             current.withdrawFrom(silent);
         }
-        if (checkedNanos - overdueNanos < 0 && complete == null) reconsider(current);
+        if (checkedNanos - overdueNanos < 0) {
+            if (complete == null) reconsider(current);
+            else lookForLaterRoster();
+        }
         request(current);
+    }
+
+    /// The archives that could prove the complete download may have moved, joined or changed keys since its height.
+    private void lookForLaterRoster() {
+        checkedNanos = loop.nanoTime();
+        if (asked != null) return;
+        market.best(offer -> offer.height() > introducedHeight
+                        && offer.height() <= fetcher.target().height())
+                .ifPresent(this::askForManifest);
+    }
+
+    private void introduce(Manifest manifest) {
+        introducedHeight = manifest.height();
+        Roster roster = manifest.membership().roster();
+        lineage.introduce(roster);
+        context.follower().announce(listener -> listener.fetching(manifest.commit(), roster));
     }
 
     private void measureReplay(FollowerStatus status) {
@@ -261,7 +287,7 @@ final class StateTransfer {
                 manifest.chunkCount(),
                 manifest.height());
         download = started;
-        context.follower().announce(FollowerListener::fetching);
+        introduce(manifest);
         begunNanos = loop.nanoTime();
         checkedNanos = loop.nanoTime();
         missingAtCheck = started.missingCount();
@@ -270,17 +296,15 @@ final class StateTransfer {
     }
 
     private void request(Download current) {
-        if (current.missingCount() == 0) {
-            checkLineage(current);
-            return;
-        }
-        List<Peer.Node> peers = drawnOn(current);
+        boolean isWhole = current.missingCount() == 0;
+        List<Peer.Node> peers = isWhole ? List.of() : drawnOn(current);
         for (Peer.Node peer : peers) {
             current.assign(peer, loop.nanoTime())
                     .forEach(index -> context.send(peer, new WantChunk(current.height(), index)));
         }
         int chunks = current.manifest().chunkCount();
         progress = new CatchupStatus.Transfer(current.height(), chunks - current.missingCount(), chunks, peers.size());
+        if (isWhole) checkLineage(current);
     }
 
     /// The first few holders spare the members, but may all lie. So a download that crawls draws on f+1 core or

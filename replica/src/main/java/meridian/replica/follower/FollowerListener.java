@@ -11,10 +11,11 @@ public interface FollowerListener {
     /// The state was loaded, or replaced by a transfer. Blocks that were handed over before this are forgotten.
     default void restored(Restored state) {}
 
-    /// A transfer of another state has begun. On the snapshot loop.
-    default void fetching() {}
+    /// A transfer of another state has begun, or waits for its proof and has seen a later state. The roster is
+    /// certified, but not yet shown to follow on this node's own blocks. On the snapshot loop.
+    default void fetching(Commit commit, Roster roster) {}
 
-    /// That state is whole and proved, and is about to be stored. On the snapshot loop.
+    /// The fetched state is whole and proved, and is about to be stored. On the snapshot loop.
     default void fetched(Commit commit, Roster roster) {}
 
     /// The node knows of a later committee, though it may lack the blocks that lead there.

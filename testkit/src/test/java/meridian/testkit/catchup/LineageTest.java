@@ -19,7 +19,9 @@ import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.FollowMessage.Trace;
 import meridian.protocol.message.Message;
 import meridian.replica.audit.Alarm;
+import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.port.Disk;
+import meridian.protocol.roster.Role;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
@@ -105,6 +107,36 @@ class LineageTest {
         assertFalse(consortium.runUntil(ofSeconds(5), () -> late.height() > 200));
         unanswered.end();
         consortium.within(ofSeconds(3)).await("the state", () -> late.height() > 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfThatPeerJoinedWhileItWasAwayOrWaited(boolean joinsAfterTheFetchedState) {
+        SimNode late = consortium.node(STANDBY);
+        advance(consortium, 30);
+        late.kill();
+        List<SimNode> founders = List.copyOf(consortium.nodes());
+        consortium
+                .network()
+                .alter(sent -> founders.stream().anyMatch(sent::isFrom) ? withoutTraces(sent) : List.of(sent.message()));
+        consortium.network().drop(sent -> sent.isTo(late) && sent.carries(Blocks.class));
+        if (!joinsAfterTheFetchedState) admitAnArchive();
+        advance(consortium, 1500);
+        late.start();
+        if (joinsAfterTheFetchedState) {
+            consortium.await("the whole download", () -> {
+                CatchupStatus.Transfer transfer = late.replica().catchup().status().transfer();
+                return transfer != null && transfer.awaitsProof();
+            });
+            admitAnArchive();
+        }
+        consortium.within(ofSeconds(30)).await("the state", () -> late.height() > 200);
+    }
+
+    private void admitAnArchive() {
+        SimNode archive = Stories.admit(consortium, Role.STANDBY);
+        archive.start();
+        Stories.awaitWholeChain(consortium, archive);
     }
 
     /// Shows a member a ledger that stands still, so that it takes a state that nobody has proved to it.

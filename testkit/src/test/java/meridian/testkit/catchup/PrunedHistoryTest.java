@@ -56,18 +56,7 @@ class PrunedHistoryTest {
     @Test
     void aWatcherThatJoinedLaterKeepsOnlyATail() {
         Consortium consortium = busy(plan(38));
-        BankDescription bank = consortium.newBank(Role.WATCHER);
-        long expiry = consortium.chain().commitAt(consortium.height()).timeMillis() + 60_000;
-        Bytes act = consortium.approved(
-                new Proposal(1, expiry, new Change.AdmitBank(bank)),
-                consortium.roster().banks());
-        assertEquals(
-                Optional.empty(), consortium.leader().replica().membership().submit(act));
-        consortium.await(
-                "the admission",
-                () -> consortium.roster().node(bank.nodes().getFirst().name()) != null);
-        consortium.welcome(bank);
-        SimNode watcher = consortium.nodes().getLast();
+        SimNode watcher = Stories.admit(consortium, Role.WATCHER);
         // It cannot know its role yet, and makes a voting key, which the checker allows only after a wipe.
         watcher.wipe();
         watcher.configure(Stories.SETTINGS);

@@ -6,6 +6,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.Optional;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
+import meridian.protocol.genesis.BankDescription;
+import meridian.protocol.roster.Role;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.message.Message;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.storage.HeightRange;
@@ -37,6 +44,22 @@ final class Stories {
     static void advance(Consortium consortium, int blocks) {
         long height = consortium.height() + blocks;
         consortium.within(Duration.ofMinutes(2)).await(blocks + " more blocks", () -> consortium.height() >= height);
+    }
+
+    /// Admits a bank with one node, which is not started.
+    static SimNode admit(Consortium consortium, Role role) {
+        BankDescription bank = consortium.newBank(role);
+        long expiry = consortium.chain().commitAt(consortium.height()).timeMillis() + 60_000;
+        Bytes act = consortium.approved(
+                new Proposal(1, expiry, new Change.AdmitBank(bank)),
+                consortium.roster().banks());
+        assertEquals(
+                Optional.empty(), consortium.leader().replica().membership().submit(act));
+        consortium.await(
+                "the admission",
+                () -> consortium.roster().node(bank.nodes().getFirst().name()) != null);
+        consortium.welcome(bank);
+        return consortium.nodes().getLast();
     }
 
     /// Collects the matching messages that are sent from now on.
