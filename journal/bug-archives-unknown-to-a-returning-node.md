@@ -14,6 +14,7 @@ The stall is now `awaiting_archive`.
 **Why it weakens nothing.** A proof checks itself, whoever sends it. The unproved roster counts only if it is later than the node's own, lives in memory, and never adds to or takes from the revoked keys, which stay out
 of it as they stay out of `roster.json`. It ends when the node passes it or finds a fork. One that is not the ledger's takes a quorum's signatures.
 
-**Test.** `LineageTest.alsoIfThatPeerJoinedWhileItWasAwayOrWaited`, and the tests of an unproved state in `PinningTest`.
+**Test.** `LineageTest.alsoIfThatPeerJoinedWhileItWasAwayOrWaited`, and the tests of an unproved state in `PinningTest`. On real processes, the script that
+showed the rotations now passes: both nodes were current 16 s after their start. Moves and additions were not run there.
 
 **Cost.** A waiting node fetches one manifest for each new snapshot. If the archives changed after the newest snapshot, it waits for the next.

@@ -1,6 +1,7 @@
 package meridian.replica.liveness;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -88,7 +90,7 @@ public final class PeerHealth {
         contact.heartbeatNanos = arrivedNanos;
         contact.syncNanos = Math.min(heartbeat.syncNanos(), Timing.HUNG_SYNC_NANOS);
         contact.clockMillis = heartbeat.wallMillis() + contact.roundTripNanos / 2 / 1_000_000;
-        contact.clockOffsetMillis = contact.clockMillis - arrivedMillis;
+        contact.clockOffsetMillis = Math.max(contact.clockMillis - arrivedMillis, Long.MIN_VALUE / 2);
         long roundTripNanos = arrivedNanos - heartbeat.echoNanos();
         if (heartbeat.echoNanos() == 0 || roundTripNanos < 0) return;
         contact.roundTrips.add(Math.min(roundTripNanos, timing.nanos(Span.MAX_TIMEOUT)));
@@ -140,19 +142,26 @@ public final class PeerHealth {
         return slowestOfQuorum(quorum, contact -> contact.syncNanos, nowNanos);
     }
 
-    /// Each leader has its own quickest quorum, of the members that hear it. This is the slowest of those.
+    /// Each leader has its own quickest quorum, of the members that hear it and whose clocks let them vote for the time
+    /// that it stamps. This is the slowest of those.
     private long slowestOfQuorum(int quorum, ToLongFunction<Contact> nanos, long nowNanos) {
         List<Contact> able = ableToMake(quorum, nowNanos).toList();
+        long leastOffsetMillis = reachedBy(quorum, 0, able.stream().mapToLong(contact -> contact.clockOffsetMillis))
+                - Limits.CLOCK_LEAD_MILLIS / 2;
+        List<Contact> timely = able.stream()
+                .filter(contact -> contact.clockOffsetMillis >= leastOffsetMillis)
+                .toList();
+        int needed = leastOffsetMillis <= 0 ? quorum - 1 : quorum;
         return able.stream()
                 .flatMap(contact -> contact.unheardSinceNanos.keySet().stream())
                 .distinct()
                 .filter(leader -> able.contains(contacts.get(leader)))
-                .map(leader -> able.stream()
+                .map(leader -> timely.stream()
                         .filter(contact -> !isCutFrom(leader, contact))
                         .toList())
-                .filter(hearing -> hearing.size() + 1 >= quorum)
-                .mapToLong(hearing -> slowestOfQuickest(quorum, hearing, nanos))
-                .reduce(slowestOfQuickest(quorum, able, nanos), Math::max);
+                .filter(hearing -> hearing.size() >= needed)
+                .mapToLong(hearing -> slowestOfQuickest(needed, hearing, nanos))
+                .reduce(slowestOfQuickest(needed, timely, nanos), Math::max);
     }
 
     private boolean isCutFrom(Peer.Node leader, Contact contact) {
@@ -160,9 +169,14 @@ public final class PeerHealth {
         return sinceNanos != null && contact(leader).heardNanos - sinceNanos > SAME_SILENCE_NANOS;
     }
 
-    private static long slowestOfQuickest(int quorum, List<Contact> others, ToLongFunction<Contact> nanos) {
-        long[] sorted = others.stream().mapToLong(nanos).sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[Math.clamp(quorum - 2L, 0, sorted.length - 1)];
+    /// The same members count for round trips and for syncs, since the nearest may not be those with quick disks.
+    private static long slowestOfQuickest(int needed, List<Contact> others, ToLongFunction<Contact> nanos) {
+        return others.stream()
+                .sorted(Comparator.comparingLong(contact -> contact.roundTripNanos + 2 * contact.syncNanos))
+                .limit(Math.max(1, needed))
+                .mapToLong(nanos)
+                .max()
+                .orElse(0);
     }
 
     /// The time that the clocks of this many members have reached, among this node and those that it hears. The
@@ -170,6 +184,10 @@ public final class PeerHealth {
     public long timeReachedBy(int members, long ownMillis, long nowNanos) {
         LongStream others = ableToMake(members, nowNanos)
                 .mapToLong(contact -> contact.clockMillis + (nowNanos - contact.heartbeatNanos) / 1_000_000);
+        return reachedBy(members, ownMillis, others);
+    }
+
+    private static long reachedBy(int members, long ownMillis, LongStream others) {
         long[] clocks =
                 LongStream.concat(LongStream.of(ownMillis), others).sorted().toArray();
         return clocks[Math.max(0, clocks.length - members)];

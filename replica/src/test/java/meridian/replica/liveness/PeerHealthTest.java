@@ -39,6 +39,12 @@ class PeerHealthTest {
     }
 
     @Test
+    void noClockThatALiarClaimsHidesTheSlowestMember() {
+        health.heard(peers.getLast(), new Heartbeat(1, 1, false, 0, 1, 1, Long.MIN_VALUE), NOW, 1000);
+        assertEquals(2000 * MILLI, health.quorumRoundTripNanos(7, NOW));
+    }
+
+    @Test
     void aJumpOfItsOwnClockDoesNotTakeTheOthersAlong() {
         assertEquals(10, health.timeReachedBy(5, 86_400_000, NOW + 10 * MILLI));
     }

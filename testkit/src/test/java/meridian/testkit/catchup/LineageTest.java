@@ -18,10 +18,10 @@ import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.message.FollowMessage.Trace;
 import meridian.protocol.message.Message;
+import meridian.protocol.roster.Role;
 import meridian.replica.audit.Alarm;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.port.Disk;
-import meridian.protocol.roster.Role;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
@@ -118,14 +118,16 @@ class LineageTest {
         List<SimNode> founders = List.copyOf(consortium.nodes());
         consortium
                 .network()
-                .alter(sent -> founders.stream().anyMatch(sent::isFrom) ? withoutTraces(sent) : List.of(sent.message()));
+                .alter(sent ->
+                        founders.stream().anyMatch(sent::isFrom) ? withoutTraces(sent) : List.of(sent.message()));
         consortium.network().drop(sent -> sent.isTo(late) && sent.carries(Blocks.class));
         if (!joinsAfterTheFetchedState) admitAnArchive();
         advance(consortium, 1500);
         late.start();
         if (joinsAfterTheFetchedState) {
             consortium.await("the whole download", () -> {
-                CatchupStatus.Transfer transfer = late.replica().catchup().status().transfer();
+                CatchupStatus.Transfer transfer =
+                        late.replica().catchup().status().transfer();
                 return transfer != null && transfer.awaitsProof();
             });
             admitAnArchive();

@@ -11,12 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Optional;
-import meridian.protocol.act.Change;
-import meridian.protocol.act.Proposal;
-import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.roster.Role;
-import meridian.protocol.wire.Bytes;
 import meridian.replica.storage.StorageSettings.Retention;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;

@@ -1,19 +1,19 @@
 package meridian.testkit.catchup;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.Optional;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import java.util.function.Predicate;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.genesis.BankDescription;
+import meridian.protocol.message.Message;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
-import meridian.protocol.message.Message;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.storage.HeightRange;
 import meridian.testkit.simulation.Consortium;

@@ -102,6 +102,19 @@ class SlowDisksTest {
         assertCalmFor20Seconds(consortium);
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, -3600, 0", "500, -3, 0", "0, -3600, 1000", "500, 0, 1500", "300, 0, 300"})
+    void twoMembersThatAreSlowInDifferentWaysStartNoStorm(int syncMillis, int clockSeconds, int delayMillis) {
+        Consortium consortium = busyWith(4, 0);
+        List<SimNode> members = consortium.members();
+        if (syncMillis > 0) members.get(1).disk().steadySyncs(ofMillis(syncMillis));
+        members.get(2).setClockError(ofSeconds(clockSeconds));
+        SimNode far = members.get(3);
+        consortium.network().delay(sent -> sent.isFrom(far), ofMillis(delayMillis));
+        consortium.runFor(ofSeconds(10));
+        assertCalmFor20Seconds(consortium);
+    }
+
     @Test
     void aSlowDiskThatNoQuorumNeedsStretchesNoTimeoutAfterAStorm() {
         Consortium consortium = afterAStorm(7, member -> member.disk().steadySyncs(ofSeconds(2)));
