@@ -204,7 +204,7 @@ final class Outbox {
         inFlightByHash.remove(parcel.batch().hash());
         inFlightBytes -= parcel.batch().sizeBytes();
         inFlightOperations -= parcel.batch().count();
-        limit.certified(parcel.batch().count(), loop.nanoTime());
+        limit.certified(parcel.batch().count(), loop.nanoTime() - parcel.begunNanos(), loop.nanoTime());
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;
         pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
@@ -295,7 +295,7 @@ final class Outbox {
     /// only as fast as certificates come back, which doubles it with each round trip.
     private boolean outrunsLedger(long operations) {
         int least = Math.max(settings.maxBatchOperations(), settings.maxQueuedOperations() / LEAST_WINDOW_DIVISOR);
-        return operations > least && operations > limit.certifiedLately(loop.nanoTime());
+        return operations > least && operations > limit.earned(loop.nanoTime());
     }
 
     private long oldestAgeNanos() {

@@ -17,7 +17,7 @@ class BacklogLimitTest {
 
     @Test
     void anOverloadedGatewayHoldsAboutASecondOfWhatIsCertified() {
-        for (long millis = 0; millis <= 5000; millis += 10) limit.certified(50, millis * MILLIS);
+        for (long millis = 0; millis <= 5000; millis += 10) limit.certified(50, 1100 * MILLIS, millis * MILLIS);
         assertTrue(limit.refuses(true, 0, 5000 * MILLIS));
 
         assertFalse(limit.refuses(false, 4500, 5000 * MILLIS));

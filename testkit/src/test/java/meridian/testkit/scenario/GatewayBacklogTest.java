@@ -26,6 +26,8 @@ import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Overload;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A gateway with a backlog must not add to the load that caused it.
 class GatewayBacklogTest {
@@ -77,13 +79,7 @@ class GatewayBacklogTest {
         SimBank greedy = limited.bank(0);
         var payments = new ArrayList<Payment>();
         for (int i = 0; i < 40; i++) {
-            payments.addAll(greedy.submit(Stream.generate(() -> new Operation.Transfer(
-                            greedy.newId(),
-                            greedy.account(0).id(),
-                            greedy.account(1).id(),
-                            1))
-                    .limit(100)
-                    .toList()));
+            payments.addAll(greedy.submit(transfersWithin(greedy, 100)));
             limited.runFor(ofMillis(50));
         }
 
@@ -135,6 +131,34 @@ class GatewayBacklogTest {
         assertEquals(accepted.size() + 1, bob.certifiedBalance());
     }
 
+    /// With the second queue, the least window is also smaller than what the bank needs in flight.
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 15_000})
+    void aBankThatIsCertifiedInJustUnderASecondGetsItsRateBackAfterAnOverload(int queue) {
+        Consortium far = Simulation.withSeed(7)
+                .tuned(tuning -> tuning.with(
+                        ClientSettings.DEFAULT.withMaxBatchOperations(500).withMaxQueuedOperations(queue)))
+                .start();
+        far.network().delay(envelope -> envelope.carries(ClientMessage.Submit.class), ofMillis(850));
+        var overload = far.network().delay(envelope -> envelope.carries(ClientMessage.Submit.class), ofMillis(450));
+        assertTrue(refusedOf3000ASecond(far, 4) > 0);
+        overload.end();
+        var _ = refusedOf3000ASecond(far, 10);
+
+        assertEquals(0, refusedOf3000ASecond(far, 3));
+    }
+
+    private static long refusedOf3000ASecond(Consortium consortium, int seconds) {
+        var payments = new ArrayList<Payment>();
+        for (int i = 0; i < 20 * seconds; i++) {
+            payments.addAll(consortium.bank(0).submit(transfersWithin(consortium.bank(0), 150)));
+            consortium.runFor(ofMillis(50));
+        }
+        return payments.stream()
+                .filter(payment -> payment.isAnswered() && !payment.isCertified())
+                .count();
+    }
+
     @Test
     void aBurstIsSignedOnlyAsFastAsCertificatesComeBack() {
         Consortium small = Simulation.withSeed(7)
@@ -143,13 +167,7 @@ class GatewayBacklogTest {
                 .start();
         SimBank sender = small.bank(0);
         var stall = small.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
-        List<Payment> burst = sender.submit(Stream.generate(() -> new Operation.Transfer(
-                        sender.newId(),
-                        sender.account(0).id(),
-                        sender.account(1).id(),
-                        1))
-                .limit(900)
-                .toList());
+        List<Payment> burst = sender.submit(transfersWithin(sender, 900));
         small.runFor(ofMillis(500));
         assertEquals(11, sender.gateway().core().status().batchesInFlight());
 
@@ -178,6 +196,13 @@ class GatewayBacklogTest {
         lostResults.end();
         silence.end();
         consortium.within(ofSeconds(3)).awaitCertificate(payment);
+    }
+
+    private static List<Operation.Transfer> transfersWithin(SimBank bank, int count) {
+        return Stream.generate(() -> new Operation.Transfer(
+                        bank.newId(), bank.account(0).id(), bank.account(1).id(), 1))
+                .limit(count)
+                .toList();
     }
 
     private List<Operation.Transfer> transfers(int count) {
