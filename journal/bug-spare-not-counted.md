@@ -12,4 +12,6 @@ started again by `up` or `add-spare`, beside a writer that stated `"gateways": 1
 failure from counting its spare twice. For a spare that is listed already it announces the count again. `up`, `start` and `run` start no listed spare that another gateway
 on its host does not count, and they start all the rest.
 
-**Test.** Two in `FailedGatewayTest`.
+Run beside a gateway of 2.0.0, `add-spare` also failed and left the count in its settings, with which that release does not start. It now puts them back.
+
+**Test.** Three in `FailedGatewayTest`.

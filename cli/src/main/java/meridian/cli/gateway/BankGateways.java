@@ -117,8 +117,7 @@ record BankGateways(Cluster cluster, String bank) {
             return earlier;
         }
         OwnPorts.requireFree(cluster, name, port);
-        // A run that failed may have counted this spare already.
-        Path note = cluster.folderOf(writer).resolve("adding-spare-" + bank);
+        Path note = note();
         boolean isCounted = Files.exists(note) && Files.readString(note).equals(name + " " + known);
         int count = isCounted ? known : known + 1;
         if (count > ClientSettings.MAX_GATEWAYS)
@@ -138,6 +137,11 @@ record BankGateways(Cluster cluster, String bank) {
         return spare;
     }
 
+    /// Names the spare that a run which has not finished has counted already, and that count.
+    private Path note() {
+        return cluster.folderOf(writer()).resolve("adding-spare-" + bank);
+    }
+
     private void announce(int count) throws IOException, InterruptedException {
         List<Entry> local = all().stream().filter(this::isLocal).toList();
         for (Entry gateway : local) announce(gateway, count);
@@ -148,6 +152,7 @@ record BankGateways(Cluster cluster, String bank) {
     /// A gateway that takes itself for the only one must know better before the other can pay. Its settings come
     /// first, so that one which starts meanwhile reads them.
     private void announce(Entry gateway, int count) throws IOException, InterruptedException {
+        byte[] before = Files.readAllBytes(cluster.settingsOf(gateway));
         ObjectNode settings = settingsOf(gateway);
         partIn(settings).put("gateways", count);
         save(gateway, settings);
@@ -159,6 +164,11 @@ record BankGateways(Cluster cluster, String bank) {
                 try {
                     http.exchange(gateway, request.POST(BodyPublishers.noBody()));
                     return;
+                } catch (ClusterHttp.Absent e) {
+                    // It would not start again with the count in its settings.
+                    DurableFiles.replace(cluster.settingsOf(gateway), before);
+                    Files.deleteIfExists(note());
+                    throw new CommandFailure(gateway + " runs an earlier release; upgrade it first", e);
                 } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
                     if (System.nanoTime() - deadlineNanos > 0)
                         throw new CommandFailure(

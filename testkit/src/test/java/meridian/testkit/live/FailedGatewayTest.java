@@ -112,6 +112,26 @@ class FailedGatewayTest {
         }
     }
 
+    /// An earlier release has no call for the count, and does not start with it in its settings.
+    @Test
+    void addSpareLeavesAGatewayOfAnEarlierReleaseAsItWas(@TempDir Path dir) throws Exception {
+        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
+            Path settings = dir.resolve("cluster/gateway-1").resolve(Cluster.SETTINGS);
+            String before = Files.readString(settings);
+            cluster.kill("gateway-1");
+            var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), portOfWriter(cluster));
+            HttpServer earlier = HttpServer.create(address, 0);
+            earlier.start();
+            try {
+                var adding = cluster.run("gateway add-spare B01 --port", portOfWriter(cluster) + 2);
+                assertEquals(before, Files.readString(settings));
+                adding.failedWith("earlier release");
+            } finally {
+                earlier.stop(0);
+            }
+        }
+    }
+
     private static void stateGateways(Path process, int count) throws IOException {
         Path file = process.resolve(Cluster.SETTINGS);
         var settings = Json.parse(Files.readAllBytes(file));
