@@ -6,8 +6,8 @@
 
 **Cause.** A copy was known only by its certified position, which a dry run lacks.
 
-**Fix.** A dry run looks for ids that repeat at one bank.
+**Fix.** A dry run looks for ids that repeat at one bank. A later test found that it must also count the id of a rejected pacs.008, and judge a linked group whole.
 
-**Test.** `HeldIdsTest.aRowThatAFileHasTwiceIsAppliedOnce`.
+**Test.** `HeldIdsTest.aRowThatAFileHasTwiceIsAppliedOnce` and `aDryRunSeesThatARejectionTakesItsIdAndALinkedGroupAllOrNone`.
 
 **Cost.** Eight bytes a row in a dry run. It cannot know that the first row will be declined, when the real run shows that decline for an exact copy too.

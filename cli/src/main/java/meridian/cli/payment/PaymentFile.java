@@ -9,4 +9,9 @@ interface PaymentFile extends Rows {
 
     /// As it is shown.
     Order order(int row);
+
+    /// Whether sending it would use its id up.
+    default boolean takesId(int row) {
+        return whyInvalid(row) == null;
+    }
 }

@@ -37,6 +37,8 @@ final class TransferTable {
         if (given.status() == Status.CANCELLED && !given.reason().isEmpty()) {
             answer = Answer.uncertified(Status.INVALID, given.reason());
         }
+        Answer objection = rehearsed == null ? null : rehearsed.objectionTo(row);
+        if (objection != null && answer.status().isOpen()) answer = objection;
         if (isCopy(answer, row)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
         Order order = transfers.order(row);
         boolean isValid = isDryRun && answer.status().isOpen();
@@ -49,7 +51,6 @@ final class TransferTable {
 
     /// The gateway replays a row that the file has twice, but the money moved only once.
     private boolean isCopy(Answer answer, int row) {
-        if (rehearsed != null) return answer.status().isOpen() && rehearsed.repeats(row);
         if (!answer.isApplied()) return false;
         BitSet indexes = appliedByHeight.computeIfAbsent(answer.height(), _ -> new BitSet());
         boolean isCopy = indexes.get(answer.index());

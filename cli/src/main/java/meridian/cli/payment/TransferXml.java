@@ -188,6 +188,12 @@ final class TransferXml implements PaymentFile {
     }
 
     @Override
+    public boolean takesId(int row) {
+        Obstacle obstacle = payments.get(row).instruction().obstacle();
+        return obstacle == null || (obstacle.canReject() && bankOf(row) >= 0);
+    }
+
+    @Override
     public boolean isLinked(int row) {
         return false;
     }

@@ -70,7 +70,7 @@ public enum Obstacle {
     }
 
     /// Otherwise the transaction only has to wait.
-    boolean canReject() {
+    public boolean canReject() {
         return !code.isEmpty();
     }
 

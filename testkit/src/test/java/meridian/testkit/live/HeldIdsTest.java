@@ -128,11 +128,34 @@ class HeldIdsTest extends LiveMessages {
         String rows = row + row + row.replace("B01-3", "B03-3");
         Path file = Files.writeString(dir.resolve("twice.csv"), "id,from,to,amount\n" + rows);
 
-        String rehearsed = cluster.run("submit --dry-run", file).succeeded();
-        assertEquals(
-                List.of("valid", "conflict", "valid"),
-                rehearsed.lines().skip(1).map(line -> line.split(",", -1)[4]).toList());
+        assertEquals(List.of("valid", "conflict", "valid"), rehearsalOf(file));
         cluster.run("submit", file).failedWith("2 applied, 1 conflict");
+    }
+
+    @Test
+    void aDryRunSeesThatARejectionTakesItsIdAndALinkedGroupAllOrNone() throws Exception {
+        UUID id = randomUUID();
+        String message =
+                pacs008("again", transaction(id, "B01-5", "B02-5", "0"), transaction(id, "B01-5", "B02-5", "1"));
+        assertEquals(List.of("invalid", "conflict"), rehearsalOf(Files.writeString(dir.resolve("a.xml"), message)));
+
+        String rows = """
+                id,from,to,amount,linked
+                %1$s,B01-5,B02-5,1,true
+                %1$s,B01-5,B02-6,1,false
+                %1$s,B01-5,B02-7,1,false
+                %2$s,B01-5,B02-8,1,true
+                %1$s,B01-5,B02-9,1,false
+                %2$s,B01-5,B02-10,1,false
+                """.formatted(id, randomUUID());
+        Path file = Files.writeString(dir.resolve("groups.csv"), rows);
+        assertEquals(List.of("invalid", "invalid", "valid", "conflict", "conflict", "valid"), rehearsalOf(file));
+        cluster.run("submit", file).failedWith("2 applied");
+    }
+
+    private List<String> rehearsalOf(Path file) throws Exception {
+        String rehearsed = cluster.run("submit --dry-run", file).succeeded();
+        return rehearsed.lines().skip(1).map(line -> line.split(",", -1)[4]).toList();
     }
 
     @Test
