@@ -6,8 +6,8 @@
 
 **Cause.** A line above the header counted as data only if it named an account. A `bic` or `member` row names none, and passed for a title. So did a row of any table whose quoted cell went on in the next line.
 
-**Fix.** A table says which words mark its rows that have no account. Every other reader needs an account in each row. A line is also looked at without its quotation marks.
+**Fix.** A table says which words mark its rows that have no account. Every other reader needs an account in each row. What is above the header is [read as whole rows](bug-title-taken-for-data.md).
 
 **Test.** `DirectoryTest.anAgentsRowAboveTheHeaderIsNoTitle` and `CsvInputTest`.
 
-**Cost.** A directory's title cannot have three cells of which one is just `BIC` or `member`.
+**Cost.** A directory's title cannot have three cells with just `BIC` or `member` in the column `type`.

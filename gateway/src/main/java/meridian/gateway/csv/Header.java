@@ -23,14 +23,31 @@ record Header(CSVFormat format, List<String> names) {
 
     /// The line as each of the separators would split it.
     static Stream<Header> readings(String line) {
-        return FORMATS.stream().map(format -> new Header(format, split(line, format)));
+        return FORMATS.stream()
+                .map(format -> new Header(
+                        format,
+                        cellsOf(line, format).stream().map(Header::nameOf).toList()));
     }
 
-    private static List<String> split(String line, CSVFormat format) {
-        try (CSVParser parser = CSVParser.parse(line, format)) {
+    /// The same, with the cells as they are written.
+    static Stream<List<String>> splits(String line) {
+        return FORMATS.stream().map(format -> cellsOf(line, format));
+    }
+
+    /// With this header's separator. Like a spreadsheet, it takes any quotation marks.
+    List<List<String>> rowsOf(String text) {
+        return split(
+                text, format.builder().setLenientEof(true).setTrailingData(true).get());
+    }
+
+    private static List<String> cellsOf(String line, CSVFormat format) {
+        return split(line, format).stream().flatMap(List::stream).toList();
+    }
+
+    private static List<List<String>> split(String text, CSVFormat format) {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
             return parser.stream()
-                    .flatMap(CSVRecord::stream)
-                    .map(Header::nameOf)
+                    .map(row -> row.stream().map(Cells::trim).toList())
                     .toList();
         } catch (IOException | UncheckedIOException notThisSeparator) {
             return List.of();

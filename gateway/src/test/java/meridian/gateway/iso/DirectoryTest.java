@@ -54,7 +54,7 @@ class DirectoryTest {
     @ParameterizedTest
     @CsvSource({"directory.csv, 'bic,TESTDEFF'", "directory.csv, 'Member,42'", "directory-changes.csv, 'bic,TESTDEFF'"})
     void anAgentsRowAboveTheHeaderIsNoTitle(String name, String row) throws IOException {
-        Files.writeString(file, "Members, BICs, accounts\ntype,identifier,target\n");
+        Files.writeString(file, "Members, BIC, IBAN\ntype,identifier,target\n");
         Directory.read(file, roster);
         Files.writeString(file.resolveSibling(name), row + "," + first + "\ntype,identifier,target\n");
 
