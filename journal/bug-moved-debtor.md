@@ -44,7 +44,7 @@ It assumes that the banks that settle run this code, that none disregards a true
 
 They made no claims. Their directories could not override a bank's name or its BIC in the roster, so step 2 holds for a founder's name,
 and for its BIC unless that has changed. It does not hold for a bank that [joined](bug-joined-banks-name-not-marked.md). For the rest, the only record outside the old blocks is the directories. So each bank's
-gateway puts its own on the ledger at the upgrade (`Inheritance`), overridden rows included: a public mark for each
+gateway puts its own on the ledger at the upgrade (`Inheritance`), [as it was then](bug-late-bank-marks-a-later-directory.md) and with overridden rows: a public mark for each
 identifier that stood for it, and a private id for each that stood for another bank. Either defeats a claim. An agent with
 two banks is then settled by neither, and each still answers `ACSC` for what it has paid.
 

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.client.ClientSettings;
 import meridian.client.GatewayState;
@@ -101,7 +102,8 @@ public final class GatewayProcess implements AutoCloseable {
                     bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick()), backups));
             saltKeys.put(bank, SaltFile.open(bank.bank(), bank.paymentKey()));
         }
-        DirectoryFile directory = readDirectory(settings.genesis().resolveSibling(Directory.NAME), data, known);
+        DirectoryFile directory = orRefuse(
+                () -> DirectoryFile.open(settings.genesis().resolveSibling(Directory.NAME), data, known.roster()));
         var metrics = new Metrics(data);
         var banks = new HashMap<Token, String>();
         for (HostedBank bank : settings.banks())
@@ -112,10 +114,15 @@ public final class GatewayProcess implements AutoCloseable {
         var host = resources.add(new GatewayHost());
         resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
 
+        var inheritances = new HashMap<HostedBank, Inheritance>();
+        Supplier<Directory> whole = () -> orRefuse(() -> directory.whenRead(known.roster()));
+        for (HostedBank bank : settings.banks())
+            inheritances.put(bank, Inheritance.in(data.resolve(bank.bank()), whole));
+
         var opening = new ArrayList<Future<Map<Token, Caller>>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
-                Inheritance inheritance = Inheritance.in(data.resolve(bank.bank()), directory);
+                Inheritance inheritance = requireNonNull(inheritances.get(bank));
                 Tenant tenant = admit(
                         bank, host.open(config), directory, inheritance, requireNonNull(saltKeys.get(bank)), metrics);
                 var own = new LinkedHashMap<Token, Caller>();
@@ -164,9 +171,9 @@ public final class GatewayProcess implements AutoCloseable {
         throw new IllegalStateException("a bank's gateway could not be opened", finished.exceptionNow());
     }
 
-    private static DirectoryFile readDirectory(Path file, Path data, RosterFile known) {
+    private static <T> T orRefuse(Supplier<T> reading) {
         try {
-            return DirectoryFile.open(file, data, known.roster());
+            return reading.get();
         } catch (Invalid refusal) {
             throw new StartupException(refusal.reason(), refusal.explanation());
         }

@@ -111,12 +111,9 @@ public final class Directory {
         return new Directory(rows, changes, known);
     }
 
-    /// Every bank that the roster or any row, overridden or not, gives an agent.
+    /// Every bank that any row, overridden or not, gives an agent.
     List<Listing> listings() {
         var listings = new ArrayList<Listing>();
-        for (Known bank : banks) {
-            if (bank.bic != null) listings.add(new Listing(Agent.withBic(bank.bic), bank.name));
-        }
         for (List<DirectoryRows.Agent> some : List.of(rows.agents(), changes.overridden(), changes.agents())) {
             for (DirectoryRows.Agent row : some) {
                 Agent identifier = row.isBic() ? Agent.withBic(row.identifier()) : Agent.withMemberId(row.identifier());

@@ -24,7 +24,6 @@ public final class DirectoryFile {
     private final DirectoryIndex main;
     private final DirectoryIndex changes;
     private final AtomicReference<@Nullable Directory> current = new AtomicReference<>();
-    private volatile @Nullable Directory first;
     private volatile String whyNone = "the directory is being indexed";
 
     private DirectoryFile(Path file, Path spareFolder) {
@@ -73,11 +72,12 @@ public final class DirectoryFile {
         return directory;
     }
 
-    /// The first that this process has read. Throws [UnavailableException] until then.
-    Directory atStart() {
-        Directory directory = first;
-        if (directory == null) throw new UnavailableException(whyNone);
-        return directory;
+    /// Waits until the files have been read.
+    ///
+    /// @throws Invalid naming the row that is wrong
+    public Directory whenRead(Roster roster) {
+        loadUnlessReloaded(roster, _ -> {});
+        return under(roster);
     }
 
     /// Reads only what has changed of the large files. If it throws, the earlier table stays in use.
@@ -113,7 +113,6 @@ public final class DirectoryFile {
             rows.check(main.file().toString(), changed, roster, doubts);
             changed.check(changes.file().toString(), DirectoryRows.NONE, roster, doubts);
             var directory = new Directory(rows, changed, roster);
-            if (inUse == null) first = directory;
             current.set(directory);
             return directory;
         } catch (MalformedException e) {

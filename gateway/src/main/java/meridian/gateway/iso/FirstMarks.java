@@ -12,9 +12,8 @@ import meridian.client.GatewayState;
 import meridian.client.core.Gateway;
 import meridian.protocol.roster.Bank;
 
-/// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which other
-/// banks
-/// rely, and if it is no founder, the [Claims] to its own name and BIC, before another bank can take them.
+/// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which
+/// other banks rely, and if it is no founder, the [Claims] to its own name and BIC, before another can take them.
 public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
@@ -27,11 +26,15 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
         GatewayState state = gateway.status().state();
         if (state == GatewayState.STOPPED || state == GatewayState.HALTED) return;
         if (isFounder() && inheritance.equals(Inheritance.NONE)) return;
+        var ledger = new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
         if (state != GatewayState.WRITING) {
-            tryAgainAfter(LOOK_AGAIN);
+            // A spare or a suspended bank can still see who has joined by now.
+            CompletableFuture<?> counted = inheritance.lacksRoster()
+                    ? ledger.confirmedRoster().thenAccept(inheritance::banksAtUpgrade)
+                    : CompletableFuture.allOf();
+            var _ = counted.whenComplete((_, _) -> tryAgainAfter(LOOK_AGAIN));
             return;
         }
-        var ledger = new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
         var _ = inheritance
                 .recorded(ledger)
                 .thenCompose(isRecorded -> isRecorded && !isFounder() ? claimOwn(ledger) : completedFuture(isRecorded))

@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -7,16 +8,18 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
-import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 /// Releases before 3.0.0 made no [Claims], and paid at whichever bank the directory gave. So at the upgrade each bank
 /// puts its directory's agents on the ledger, once: a [Mark] for each identifier that has stood for it, and a cancelled
 /// id for each that has stood for another bank, which may never run a gateway again. Both defeat a claim.
-/// Until a bank has done so, it is one of the others' [LateBanks].
+/// They come from its [UpgradeNote], however late that is. Until then, it is one of the others' [LateBanks].
 public final class Inheritance {
     /// Of a gateway that no earlier release has run.
-    public static final Inheritance NONE = new Inheritance(null);
+    public static final Inheritance NONE = new Inheritance(null, null);
 
     private static final System.Logger LOG = System.getLogger(Inheritance.class.getName());
     private static final String INDEX = "index";
@@ -36,56 +39,97 @@ public final class Inheritance {
     private static final String HERE = "here";
     private static final String ELSEWHERE = "elsewhere";
 
-    private final @Nullable Function<Roster, List<Listing>> listings;
+    private final @Nullable Path file;
+
+    /// Null too if the file is damaged.
+    private volatile @Nullable UpgradeNote note;
 
     /// An identifier, and a bank that it has stood for.
     record Listing(Agent identifier, String bank) {}
 
-    private Inheritance(@Nullable Function<Roster, List<Listing>> listings) {
-        this.listings = listings;
+    private Inheritance(@Nullable Path file, @Nullable UpgradeNote note) {
+        this.file = file;
+        this.note = note;
     }
 
     /// Call it before the bank's data folder is opened, which hides who wrote it. This release marks a folder
-    /// before it makes an index there.
-    public static Inheritance in(Path folder, DirectoryFile directory) {
-        Path note = folder.resolve(NOTE);
+    /// before it makes an index there. An operator asks for a new note by an empty file.
+    ///
+    /// @param directory is asked only at the upgrade, and may take its time
+    public static Inheritance in(Path folder, Supplier<Directory> directory) {
+        Path file = folder.resolve(NOTE);
         try {
-            if (Files.exists(folder.resolve(INDEX)) && !Files.exists(folder.resolve(FolderLock.FORMAT)))
-                DurableFiles.replace(note, new byte[0]);
+            boolean isOld = Files.exists(folder.resolve(INDEX)) && !Files.exists(folder.resolve(FolderLock.FORMAT));
+            if (!isOld && !Files.exists(file)) return NONE;
+            UpgradeNote note = Files.exists(file) ? UpgradeNote.read(file) : null;
+            if (isOld || Files.size(file) == 0) {
+                // A start may have failed after its note, and the earlier release may have run again since.
+                Stream<Listing> earlier = note == null ? Stream.empty() : note.rows().stream();
+                note = new UpgradeNote(
+                        Stream.concat(earlier, directory.get().listings().stream())
+                                .distinct()
+                                .toList(),
+                        UpgradeNote.UNCOUNTED);
+                note.keepIn(file);
+            }
+            return new Inheritance(file, note);
         } catch (IOException e) {
             throw new StartupException("bad_data_folder", "cannot use " + folder + ": " + e);
         }
-        return Files.exists(note)
-                ? new Inheritance(roster -> directory.atStart().under(roster).listings())
-                : NONE;
     }
 
-    /// False while the bank may open no more accounts.
+    boolean lacksRoster() {
+        UpgradeNote known = note;
+        return known != null && known.bankCount() == UpgradeNote.UNCOUNTED;
+    }
+
+    /// The banks that had joined by the upgrade. The gateway's own roster may lack one, so the first that is confirmed
+    /// settles it. That takes no write to the ledger.
+    synchronized List<Bank> banksAtUpgrade(Roster confirmed) {
+        UpgradeNote known = requireNonNull(note);
+        if (lacksRoster()) {
+            known = new UpgradeNote(known.rows(), confirmed.banks().size());
+            note = known;
+            try {
+                known.keepIn(requireNonNull(file));
+            } catch (IOException e) {
+                LOG.log(Level.WARNING, "cannot count the banks in " + file + ": " + e);
+            }
+        }
+        return confirmed.banks().stream().limit(known.bankCount()).toList();
+    }
+
+    /// False while the bank may open no more accounts, or its note is damaged.
     CompletableFuture<Boolean> recorded(LedgerCalls ledger) {
-        Function<Roster, List<Listing>> source = listings;
-        if (source == null) return completedFuture(true);
-        return ledger.knownAmong(List.of(RECORDED))
-                .thenCompose(used -> used.contains(RECORDED)
-                        ? completedFuture(true)
-                        : ledger.confirmedRoster()
-                                .thenCompose(roster ->
-                                        record(withJoined(source.apply(roster), roster, ledger), roster, ledger)));
+        if (file == null) return completedFuture(true);
+        return ledger.knownAmong(List.of(RECORDED)).thenCompose(used -> {
+            if (used.contains(RECORDED)) return completedFuture(true);
+            UpgradeNote known = note;
+            if (known != null) return ledger.confirmedRoster().thenCompose(roster -> record(known, roster, ledger));
+            LOG.log(Level.ERROR, file + " is damaged; empty it, and restart with the directory of the upgrade");
+            return completedFuture(false);
+        });
     }
 
     /// A bank's name is its member id with no row. Only a founder's needs no mark, since the genesis fixes it.
-    private static List<Listing> withJoined(List<Listing> listings, Roster roster, LedgerCalls ledger) {
-        Stream<Listing> names = roster.banks().stream()
-                .filter(bank -> !ledger.founders().hasBank(bank.index()))
-                .map(bank -> new Listing(Agent.withMemberId(bank.name()), bank.name()));
-        return Stream.concat(listings.stream(), names).toList();
+    private static List<Listing> withBanks(List<Listing> rows, List<Bank> banks, LedgerCalls ledger) {
+        var listings = new ArrayList<>(rows);
+        for (Bank bank : banks) {
+            if (bank.bic() != null) listings.add(new Listing(Agent.withBic(bank.bic()), bank.name()));
+            if (!ledger.founders().hasBank(bank.index()))
+                listings.add(new Listing(Agent.withMemberId(bank.name()), bank.name()));
+        }
+        return listings;
     }
 
-    private static CompletableFuture<Boolean> record(List<Listing> listings, Roster roster, LedgerCalls ledger) {
+    private CompletableFuture<Boolean> record(UpgradeNote known, Roster roster, LedgerCalls ledger) {
+        List<Bank> banks = banksAtUpgrade(roster);
+        List<Listing> listings = withBanks(known.rows(), banks, ledger);
         String name = roster.bank(ledger.bank()).name();
         Stream<Operation> places = listings.stream()
                 .map(each -> new Operation.Cancel(
                         Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE)));
-        List<Operation> notes = Stream.concat(LateBanks.awaiting(roster, ledger), places)
+        List<Operation> notes = Stream.concat(LateBanks.awaiting(banks, ledger), places)
                 .distinct()
                 .toList();
         List<Mark> own = listings.stream()

@@ -26,8 +26,10 @@ final class LateBanks {
     private LateBanks() {}
 
     /// What a bank notes at its upgrade.
-    static Stream<Operation> awaiting(Roster roster, LedgerCalls ledger) {
-        return ledger.othersIn(roster).stream().map(other -> new Operation.Cancel(awaited(other)));
+    static Stream<Operation> awaiting(List<Bank> banks, LedgerCalls ledger) {
+        return banks.stream()
+                .filter(bank -> bank.index() != ledger.bank())
+                .map(other -> new Operation.Cancel(awaited(other)));
     }
 
     /// Empty if this bank has no account to test them from.

@@ -1,26 +1,91 @@
 package meridian.gateway.iso;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.roster.Roster;
 import meridian.transport.process.FolderLock;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class InheritanceTest {
+    @TempDir
+    Path folder;
+
     /// The first three are what a kill can leave of this release's first start.
     @ParameterizedTest
     @CsvSource({"lock, false", "lock format-3, false", "lock format-3 index, false", "lock index, true"})
-    void onlyAFolderOfAnEarlierReleaseHasOneAndKeepsItOnceItIsOpened(String files, boolean has, @TempDir Path folder)
-            throws IOException {
+    void onlyAFolderOfAnEarlierReleaseHasOneAndKeepsItOnceItIsOpened(String files, boolean has) throws IOException {
         for (String name : files.split(" ", -1)) Files.createFile(folder.resolve(name));
-        DirectoryFile directory = DirectoryFile.forCommand(folder.resolve(Directory.NAME));
 
-        assertEquals(has, !Inheritance.in(folder, directory).equals(Inheritance.NONE));
+        assertEquals(has, !start("OLD").equals(Inheritance.NONE));
         FolderLock.acquire(folder).upgraded().close();
-        assertEquals(has, !Inheritance.in(folder, directory).equals(Inheritance.NONE));
+        assertEquals(has, !start("OLD").equals(Inheritance.NONE));
+    }
+
+    @Test
+    void theNoteKeepsTheDirectoryOfEveryStartUntilTheFolderIsUpgraded() throws IOException {
+        Files.createFile(folder.resolve("index"));
+        start("FAILED");
+        start("OLD");
+        FolderLock.acquire(folder).upgraded().close();
+        start("LATER");
+
+        assertEquals(List.of("FAILED", "OLD"), noted());
+    }
+
+    @Test
+    void aDamagedNoteIsWrittenAnewOnlyOnceItIsEmptied() throws IOException {
+        Path file = Files.createFile(folder.resolve("upgraded"));
+        start("OLD");
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("OLD", "ODD"), ISO_8859_1);
+        start("LATER");
+        assertNull(UpgradeNote.read(file));
+
+        Files.write(file, new byte[0]);
+        start("OLD");
+        start("LATER");
+        assertEquals(List.of("OLD"), noted());
+    }
+
+    @Test
+    void theFirstConfirmedRosterCountsAcrossARestart() throws IOException {
+        Files.createFile(folder.resolve("upgraded"));
+        Roster roster = roster();
+        assertEquals(roster.banks(), start("OLD").banksAtUpgrade(roster));
+
+        assertFalse(start("LATER").lacksRoster());
+        assertEquals(List.of("OLD"), noted());
+    }
+
+    /// With a directory that has this member id.
+    private Inheritance start(String member) throws IOException {
+        Roster roster = roster();
+        String rows = "type,identifier,target\nmember," + member + ","
+                + roster.bank(0).name() + "\n";
+        Path file = Files.writeString(folder.resolve(Directory.NAME), rows);
+        return Inheritance.in(
+                folder, () -> DirectoryFile.open(file, folder, roster).whenRead(roster));
+    }
+
+    private List<String> noted() throws IOException {
+        return requireNonNull(UpgradeNote.read(folder.resolve("upgraded"))).rows().stream()
+                .map(row -> row.identifier().memberId())
+                .toList();
+    }
+
+    private static Roster roster() throws IOException {
+        return Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
+                .roster();
     }
 }

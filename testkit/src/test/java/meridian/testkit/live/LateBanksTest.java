@@ -47,12 +47,13 @@ class LateBanksTest extends LiveMessages {
 
     @Test
     @Order(Integer.MAX_VALUE)
-    void oneThatIsSuspendedAtItsUpgradeIsAwaitedUntilItHasMarkedItsAgents() throws Exception {
+    void oneThatIsSuspendedAtItsUpgradeIsAwaitedUntilItHasMarkedTheAgentsThatItHadThen() throws Exception {
         assertSays(WAITS, send("B01", randomUUID(), "B02-3", memberId("NEW")));
         cluster.run("account close B01-160872319944881").succeeded();
         enact("suspend B04");
         upgrade("member,MOVED,B04", "B04");
         assertSays(WAITS, send("B01", paid, "B02-2", memberId("MOVED")));
+        upgrade("member,MOVED,B01");
 
         enact("reinstate B04");
         LiveCluster.eventually(

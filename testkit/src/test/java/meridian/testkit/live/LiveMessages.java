@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import meridian.testkit.TestPorts;
 import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -70,6 +71,14 @@ abstract class LiveMessages {
                 cluster.run("approve --bank " + bank, proposal).succeeded();
         }
         cluster.run("enact", proposal).succeeded();
+    }
+
+    void admit(String bank) throws Exception {
+        Path own = dir.resolve(bank);
+        String node = "watcher-" + bank + "=127.0.0.1:" + TestPorts.freeBase();
+        Launcher.run("genesis", "describe", "--bank", bank, "--node", node, "--dir", own)
+                .succeeded();
+        enact("admit " + own.resolve(bank + ".bank.json"));
     }
 
     String reportOn(String message) throws Exception {

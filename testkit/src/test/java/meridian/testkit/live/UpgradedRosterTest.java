@@ -3,10 +3,8 @@ package meridian.testkit.live;
 import static java.util.UUID.randomUUID;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import meridian.testkit.TestPorts;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -18,11 +16,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 class UpgradedRosterTest extends LiveMessages {
     @BeforeAll
     void admitAndUpgrade() throws Exception {
-        Path oak = dir.resolve("Oak");
-        String node = "watcher-Oak=127.0.0.1:" + TestPorts.freeBase();
-        Launcher.run("genesis", "describe", "--bank", "Oak", "--node", node, "--dir", oak)
-                .succeeded();
-        enact("admit " + oak.resolve("Oak.bank.json"));
+        admit("Oak");
         upgrade("member,OLD,B04\nmember,Elm,B03", "B03", "B04");
     }
 
