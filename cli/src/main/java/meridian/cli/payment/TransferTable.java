@@ -39,7 +39,7 @@ final class TransferTable {
         }
         Answer objection = rehearsed == null ? null : rehearsed.objectionTo(row);
         if (objection != null && answer.status().isOpen()) answer = objection;
-        if (isCopy(answer, row)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
+        if (isCopy(answer)) answer = Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
         Order order = transfers.order(row);
         boolean isValid = isDryRun && answer.status().isOpen();
         if (isValid) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
@@ -50,7 +50,7 @@ final class TransferTable {
     }
 
     /// The gateway replays a row that the file has twice, but the money moved only once.
-    private boolean isCopy(Answer answer, int row) {
+    private boolean isCopy(Answer answer) {
         if (!answer.isApplied()) return false;
         BitSet indexes = appliedByHeight.computeIfAbsent(answer.height(), _ -> new BitSet());
         boolean isCopy = indexes.get(answer.index());
