@@ -65,12 +65,13 @@ No rule cures that without reading other banks' old ids, unless it stops payment
 
 The genesis, the roster, all balances, all directories and all that B04 has stored are equal in both, but for hashes over B01's operation. B01 cannot name A either, since it stored only a salted hash of
 the message. T need have no date, and `CreDtTm` may be new in a resend. B04 must hold T back in the first past, and in the second it must pay as 2.0.0 did. The only thing that tells them apart is
-whether B01 has used X, which is in B01's index and in the old blocks. So every cure is one of three:
+whether B01 has used X, which is in B01's index and in the old blocks. These cures are known:
 
 | Cure | Its cost |
 |---|---|
 | Every gateway reads and indexes all banks' old ids | A pass over the whole history before the first payment, and 16 bytes an id: by arithmetic 28 GB for each day at 20,000 a second. Lost blocks stop it for good |
 | The nodes certify such an index, or each bank publishes its own | The same bytes at every node, a version of the rules, and proofs of absence |
+| The bank asks each other bank whether it used the id before its upgrade, or only those whose published filter has it | A channel between banks, which shows them the id. Each such payment then needs their gateways up, unless a filter of about 2.4 bytes an id spares it that |
 | Hold back every agent that does not name its bank | Every program that relies on the directory stops, on every upgraded ledger and for ever |
 
 So it is a cost and no impossibility, and none of these was built. An operator can look for an id by `export transfers`, at a node that has kept those blocks.
