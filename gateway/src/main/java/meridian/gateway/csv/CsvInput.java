@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import meridian.protocol.wire.MalformedException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -28,7 +27,6 @@ import org.apache.commons.csv.CSVRecord;
 /// come after the last row was passed on. Rows are numbered as a spreadsheet shows them.
 public final class CsvInput {
     private static final int MAX_ROWS_ABOVE_HEADER = 100;
-    private static final Pattern ACCOUNT = Pattern.compile("[a-z][a-z0-9_-]*-[0-9]+");
     private static final Pattern TOTAL = Pattern.compile("(grand )?(total|sum):?", Pattern.CASE_INSENSITIVE);
     private static final char UNDECODED = '\uFFFD';
 
@@ -65,21 +63,20 @@ public final class CsvInput {
         Comparator<Header> byFit =
                 Comparator.comparingInt(header -> header.missing(required).size());
         String nearMiss = null;
-        MalformedException dataAbove = null;
+        var title = new Title(columns);
         for (String line; rowNumber <= MAX_ROWS_ABOVE_HEADER && (line = text.readLine()) != null; ) {
             rowNumber++;
-            List<Header> readings = Header.readings(Cells.withoutMark(line)).toList();
-            Header header = Collections.min(readings, byFit);
+            Header header =
+                    Collections.min(Header.readings(Cells.withoutMark(line)).toList(), byFit);
             List<String> missing = header.missing(required);
             if (missing.isEmpty()) {
-                if (dataAbove != null) throw dataAbove;
+                title.dataAbove(header).ifPresent(row -> {
+                    rowNumber = row;
+                    throw failure("it looks like data, but stands above the header");
+                });
                 return requireDistinct(header);
             }
-            // A row whose quoted cell goes on in the next line has no reading as it stands.
-            Stream<Header> asData = Stream.concat(readings.stream(), Header.readings(line.replace("\"", "")));
-            if (dataAbove == null && asData.anyMatch(this::looksLikeData)) {
-                dataAbove = failure("it looks like data, but stands above the header");
-            }
+            title.add(Cells.withoutMark(line));
             if (nearMiss == null && missing.size() < required.size()) {
                 nearMiss = ", row " + rowNumber + ": the header lacks the column " + String.join(" and ", missing);
             }
@@ -90,15 +87,6 @@ public final class CsvInput {
                         ? nearMiss
                         : " has no header with the columns " + String.join(", ", required)
                                 + "; add one, and save the file as CSV in UTF-8"));
-    }
-
-    /// A row of any table names an account, or else its kind.
-    private boolean looksLikeData(Header line) {
-        long filled = line.names().stream().filter(cell -> !cell.isEmpty()).count();
-        return filled >= columns.required().size()
-                && line.names().stream()
-                        .anyMatch(cell -> ACCOUNT.matcher(cell).matches()
-                                || columns.kinds().contains(cell));
     }
 
     private Header requireDistinct(Header header) {
