@@ -23,25 +23,41 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
 
     /// Returns at once, and goes on until they are made or the gateway stops.
     public void makeSoon() {
-        GatewayState state = gateway.status().state();
-        if (state == GatewayState.STOPPED || state == GatewayState.HALTED) return;
-        if (isFounder() && inheritance.equals(Inheritance.NONE)) return;
-        var ledger = new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
-        if (state != GatewayState.WRITING) {
-            // A spare or a suspended bank can still see who has joined by now.
-            CompletableFuture<?> counted = inheritance.lacksRoster()
-                    ? ledger.confirmedRoster().thenAccept(inheritance::banksAtUpgrade)
-                    : CompletableFuture.allOf();
-            var _ = counted.whenComplete((_, _) -> tryAgainAfter(LOOK_AGAIN));
+        countBanks();
+        make();
+    }
+
+    /// A spare or a suspended bank can still see who has joined by now.
+    private void countBanks() {
+        if (hasEnded() || !inheritance.lacksRoster()) return;
+        var _ = calls().confirmedRoster()
+                .thenAccept(inheritance::banksAtUpgrade)
+                .whenComplete((_, _) -> after(LOOK_AGAIN, this::countBanks));
+    }
+
+    private void make() {
+        if (hasEnded() || (isFounder() && inheritance.equals(Inheritance.NONE))) return;
+        if (gateway.status().state() != GatewayState.WRITING) {
+            after(LOOK_AGAIN, this::make);
             return;
         }
+        LedgerCalls ledger = calls();
         var _ = inheritance
                 .recorded(ledger)
                 .thenCompose(isRecorded -> isRecorded && !isFounder() ? claimOwn(ledger) : completedFuture(isRecorded))
                 .whenComplete((isDone, failure) -> {
-                    if (failure != null) tryAgainAfter(LOOK_AGAIN);
-                    else if (!isDone) tryAgainAfter(AFTER_A_DECLINE);
+                    if (failure != null) after(LOOK_AGAIN, this::make);
+                    else if (!isDone) after(AFTER_A_DECLINE, this::make);
                 });
+    }
+
+    private boolean hasEnded() {
+        GatewayState state = gateway.status().state();
+        return state == GatewayState.STOPPED || state == GatewayState.HALTED;
+    }
+
+    private LedgerCalls calls() {
+        return new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
     }
 
     private boolean isFounder() {
@@ -63,8 +79,8 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
         return bic == null ? List.of(named) : List.of(named, Agent.withBic(bic), new Agent(bic, own.name(), ""));
     }
 
-    private void tryAgainAfter(Duration pause) {
+    private static void after(Duration pause, Runnable again) {
         CompletableFuture.delayedExecutor(pause.toMillis(), TimeUnit.MILLISECONDS)
-                .execute(this::makeSoon);
+                .execute(again);
     }
 }

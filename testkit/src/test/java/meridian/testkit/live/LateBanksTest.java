@@ -3,6 +3,9 @@ package meridian.testkit.live;
 import static java.util.UUID.randomUUID;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -24,6 +27,11 @@ class LateBanksTest extends LiveMessages {
     void payAndUpgradeTheOthers() throws Exception {
         assertSays("applied", send("B04", paid, "B02-2", ""));
         upgrade("member,STAYED,B01", "B01", "B02", "B03");
+        Path log = cluster.files().dir().resolve("gateway-1/log");
+        for (String bank : List.of("B01", "B02", "B03")) {
+            LiveCluster.eventually(
+                    bank + " has marked", () -> Files.readString(log).contains(bank + " has marked the agents"));
+        }
     }
 
     @Test
