@@ -6,7 +6,7 @@
 
 **Cause.** Nodes remembered single changes of key, and not the latest roster.
 
-**Fix.** Each node keeps the latest banks and governance keys in `known-banks`, beside its identity key, with their place in the ledger: the number of restarts before it, and the height. Only a later place replaces it, so an old disk does not. If it is later than a plan's roster, a bank that the plan lacks needs `--void-lost-blocks`, and any other key is a replaced one, whatever lay between.
+**Fix.** Each node keeps the latest banks and governance keys in `NODE.known-banks`, beside its identity key, with their place in the ledger: the number of restarts before it, and the height. Only a later place replaces it, so an old disk does not. If it is later than a plan's roster, a bank that the plan lacks needs `--void-lost-blocks`, and any other key is a replaced one, whatever lay between.
 
 Honest members executed the admission, and noted it before any later block. Without that option every bank of the roster must accept the plan, so one of them asks.
 

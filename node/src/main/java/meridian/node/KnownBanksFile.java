@@ -48,8 +48,9 @@ public final class KnownBanksFile implements FollowerListener {
         }
     }
 
+    /// Named after the node, since others may keep their keys in the same folder.
     public static Path fileOf(NodeSettings node) {
-        return node.identityKey().resolveSibling("known-banks");
+        return node.identityKey().resolveSibling(node.name() + ".known-banks");
     }
 
     /// The founders, if the node has noted nothing else in this ledger.

@@ -1,5 +1,7 @@
 package meridian.cli.consortium;
 
+import org.jspecify.annotations.Nullable;
+import meridian.protocol.roster.Roster;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -8,7 +10,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.BankTokens;
@@ -47,42 +48,76 @@ final class KeyRotation {
         boolean isOnlyOne = kind == Change.KeyKind.GOVERNANCE || kind == Change.KeyKind.TREASURY;
         if (keepsOld && isOnlyOne) throw new CommandFailure("a bank has one key of that kind, so none can be kept");
         if (!keepsOld && !isOnlyOne) requireGatewaysToRead(kind);
+        // A gateway reloads both of its keys or neither. So if both are out of force, neither can be replaced alone.
+        Change.KeyKind other = kind == Change.KeyKind.PAYMENT ? Change.KeyKind.GATEWAY : Change.KeyKind.PAYMENT;
+        boolean takesOther = !isOnlyOne && own.holdsKeyOutOfForce(other, roster()) && isReadHere(other);
+        if (takesOther) {
+            if (!keepsOld) requireGatewaysToRead(other);
+            Terminal.note("The " + Json.nameOf(other) + " key is not in force, so it is replaced too");
+        }
+        PublicKey otherKey = takesOther ? replace(other, keepsOld) : null;
+        PublicKey adopted = replace(kind, keepsOld);
+        if (otherKey != null) finish(otherKey, other, keepsOld);
+        if (!isOnlyOne) finish(adopted, kind, keepsOld);
+    }
+
+    /// Returns the key that is then in the file and in force.
+    private PublicKey replace(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
         if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
         if (keepsOld && !key.hasNext() && inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND) {
             PublicKey held = KeyFile.read(key.file()).key();
             if (!inForce(kind).getLast().equals(held)) throw twoInForce();
             Terminal.note("Finishing the last rotation, whose old key is still in force");
-            finish(held, kind, true);
-            return;
+            return held;
         }
         Signer fresh = key.next();
         if (!inForce(kind).contains(fresh.key())) {
             boolean earlierRotationUnfinished = inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND;
             if (earlierRotationUnfinished && keepsOld) throw twoInForce();
-            if (earlierRotationUnfinished) retireAllBut(KeyFile.read(key.file()).key(), kind, false);
+            if (earlierRotationUnfinished) makeRoom(kind);
             own.enact(new Change.AddKey(own.name(), kind, ProvenKey.of(fresh, own.name(), own.domain())));
         }
         // A restart ceremony may count the keys of an earlier roster.
         if (kind == Change.KeyKind.GOVERNANCE) key.adoptAndKeepOld();
         else key.adopt();
-        if (!isOnlyOne) finish(fresh.key(), kind, keepsOld);
+        return fresh.key();
+    }
+
+    /// A restart ceremony may go on from the middle of a rotation that came before the one which made the file.
+    private void makeRoom(Change.KeyKind kind) throws IOException, InterruptedException {
+        if (own.holdsKeyOutOfForce(kind, roster()))
+            own.enact(new Change.RevokeKey(own.name(), inForce(kind).getFirst()));
+        else retireAllBut(KeyFile.read(own.keyFile(kind)).key(), kind, false);
     }
 
     /// One that reads a copy would go on with the old key, and could not pay once that is revoked.
     private void requireGatewaysToRead(Change.KeyKind kind) throws IOException {
-        Path replaced = located(own.keyFile(kind));
         for (Entry gateway : own.gateways()) {
-            if (!gateway.host().equals(cluster.file().thisHost())) throw readsCopy(gateway, gateway.host());
-            for (HostedBank bank :
-                    GatewaySettings.read(cluster.settingsOf(gateway)).banks()) {
-                Path read = kind == Change.KeyKind.PAYMENT ? bank.paymentKey() : bank.gatewayKey();
-                boolean isRight = !bank.bank().equals(own.name())
-                        || located(read).equals(replaced)
-                        || read.toRealPath().equals(replaced);
-                if (!isRight) throw readsCopy(gateway, read.toString());
-            }
+            String copy = copyReadBy(gateway, kind);
+            if (copy != null) throw readsCopy(gateway, copy);
         }
+    }
+
+    private boolean isReadHere(Change.KeyKind kind) throws IOException {
+        for (Entry gateway : own.gateways()) {
+            if (copyReadBy(gateway, kind) == null) return true;
+        }
+        return false;
+    }
+
+    /// Where it is, or null if the gateway reads the bank's own file.
+    private @Nullable String copyReadBy(Entry gateway, Change.KeyKind kind) throws IOException {
+        if (!gateway.host().equals(cluster.file().thisHost())) return gateway.host();
+        Path replaced = located(own.keyFile(kind));
+        for (HostedBank bank : GatewaySettings.read(cluster.settingsOf(gateway)).banks()) {
+            Path read = kind == Change.KeyKind.PAYMENT ? bank.paymentKey() : bank.gatewayKey();
+            boolean isRight = !bank.bank().equals(own.name())
+                    || located(read).equals(replaced)
+                    || read.toRealPath().equals(replaced);
+            if (!isRight) return read.toString();
+        }
+        return null;
     }
 
     /// The name that a rename would replace, which for a link is the link itself.
@@ -107,13 +142,11 @@ final class KeyRotation {
     }
 
     private List<PublicKey> inForce(Change.KeyKind kind) throws IOException {
-        Bank bank = OwnNodes.stateOf(cluster).roster().requireBank(own.name());
-        return switch (kind) {
-            case PAYMENT -> bank.paymentKeys();
-            case GATEWAY -> bank.gatewayKeys();
-            case GOVERNANCE -> List.of(bank.governanceKey());
-            case TREASURY -> Stream.ofNullable(bank.treasuryKey()).toList();
-        };
+        return own.inForce(kind, roster());
+    }
+
+    private Roster roster() throws IOException {
+        return OwnNodes.stateOf(cluster).roster();
     }
 
     private void retireAllBut(PublicKey kept, Change.KeyKind kind, boolean isLeftToTheBank)

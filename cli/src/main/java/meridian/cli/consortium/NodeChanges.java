@@ -90,6 +90,7 @@ final class NodeChanges {
         if (next.equals(before.listen()) && !Files.exists(unfinished)) {
             // Even if it seems to be in force: a node that nobody can reach has not heard of its last move.
             own.enact(change);
+            new LastMove(cluster, node).note(to);
             return;
         }
         // A node that cannot listen at its new address could not hear of its move back.
@@ -98,6 +99,7 @@ final class NodeChanges {
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         // Only this act counts: a node that is behind may list the address from before its last move.
         switchOver(change, OwnNodes::isEnacted, () -> listenOn(next), () -> listenOn(before.listen()));
+        new LastMove(cluster, node).note(to);
         DurableFiles.delete(unfinished);
     }
 
@@ -136,7 +138,7 @@ final class NodeChanges {
         return new Before(advertised, Objects.requireNonNullElse(listen, advertised));
     }
 
-    private void listenOn(Address address) throws IOException {
+    void listenOn(Address address) throws IOException {
         Path file = cluster.settingsOf(node);
         DurableFiles.replace(
                 file,

@@ -1,5 +1,7 @@
 package meridian.cli.consortium;
 
+import meridian.protocol.crypto.PublicKey;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +105,23 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
 
     private List<Signer> governanceKeys() {
         return KeyFile.readAll(keyFile(Change.KeyKind.GOVERNANCE));
+    }
+
+    /// Whether the file of this kind holds a key that the roster lacks. One that is kept elsewhere cannot be told.
+    public boolean holdsKeyOutOfForce(Change.KeyKind kind, Roster roster) {
+        return roster.bankNamed(name) != null
+                && Files.isReadable(keyFile(kind))
+                && !inForce(kind, roster).contains(KeyFile.read(keyFile(kind)).key());
+    }
+
+    List<PublicKey> inForce(Change.KeyKind kind, Roster roster) {
+        Bank bank = roster.requireBank(name);
+        return switch (kind) {
+            case PAYMENT -> bank.paymentKeys();
+            case GATEWAY -> bank.gatewayKeys();
+            case GOVERNANCE -> List.of(bank.governanceKey());
+            case TREASURY -> Stream.ofNullable(bank.treasuryKey()).toList();
+        };
     }
 
     public boolean hasTreasuryKey() {

@@ -1,5 +1,7 @@
 package meridian.cli.restart;
 
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.protocol.crypto.Hash;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -227,30 +229,27 @@ public final class RestartCommand extends CommandGroup {
                     && node.storedEpochs().endOf(plan.last().epoch()) instanceof Handover.Restarted(var heard, var _)
                     && heard.order().equals(plan.order())) offered.addAll(heard.approvals());
             List<Handover> handovers = handoversOf(plan, offered, party.founding());
-            for (OwnBank bank : party.allBanks()) new IdentityKeys(bank, plan).restore(stopped);
+            for (OwnBank bank : party.allBanks()) {
+                // Once it has finished, its files may hold acts from after the restart.
+                if (new Promises(bank).voter().ceremony() <= ceremony) new LostActs(bank, plan).settle(stopped);
+            }
             if (node != null) install(node, plan, reports, handovers);
-            var contacts = new RosterFile(
-                    cluster.genesis().hash(),
-                    plan.banks().certificate().statement().height(),
-                    plan.banks().roster(),
-                    handovers);
+            Hash ledger = cluster.genesis().hash();
+            var contacts = plan.ending() == null
+                    ? new RosterFile(ledger, plan.banks().certificate().statement().height(), plan.banks().roster(), handovers)
+                    : new RosterFile(ledger, plan.last().height(), plan.ending().roster(), handovers);
             for (Path roster : cluster.besideGenesis(cluster.processes(), RosterFile.NAME))
                 DurableFiles.replace(roster, contacts.toJson());
-            DurableFiles.replace(
-                    cluster.dir().resolve(EpochsFile.RESTARTS),
-                    Json.toBytes(EpochsFile.toJson(
-                            cluster.genesis(), party.founding().extend(handovers), 1)));
+            byte[] restarts = Json.toBytes(EpochsFile.toJson(cluster.genesis(), party.founding().extend(handovers), 1));
+            DurableFiles.replace(cluster.dir().resolve(EpochsFile.RESTARTS), restarts);
+            for (Path copy : cluster.besideGenesis(cluster.processes(), EpochsFile.RESTARTS))
+                DurableFiles.replace(copy, restarts);
         }
         try (var _ = party.lockPromises()) {
             for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
             Withdrawal.end(cluster, party.allBanks());
         }
         new Startup(cluster).startListening(cluster.localProcesses());
-        for (OwnBank bank : party.allBanks()) {
-            if (bank.hasReplacedKeyOf(plan.banks().roster()))
-                Terminal.note("A governance key that " + bank.name() + " had replaced is in force again: run"
-                        + " 'meridian bank rotate-key governance' as soon as the ledger runs");
-        }
         Terminal.out().println(summary(plan));
     }
 
@@ -304,6 +303,9 @@ public final class RestartCommand extends CommandGroup {
                             party.files().readPlan(signed).plan(), party.founding(), refusals);
             }
             for (OwnBank bank : party.allBanks()) new EarlierSignatures(party).requireNoneOpen(bank);
+            try (var stopped = new StoppedNodes(cluster)) {
+                for (Entry node : cluster.nodes()) new WayBack(cluster, node).undo(stopped);
+            }
             try (var nodes = new OwnNodes(cluster)) {
                 if (!nodes.awaitProgress()) {
                     throw new CommandFailure((hadSigned ? "the plan is called off, but " : "")
@@ -334,6 +336,8 @@ public final class RestartCommand extends CommandGroup {
     /// The file of an earlier ceremony must not end a later one.
     private static void requireNotOutdated(OwnBank bank, Plan plan, long ceremony) {
         Voter voter = new Promises(bank).voter();
+        if (voter.ceremony() > plan.last().epoch() + 1)
+            throw new CommandFailure("this plan is outdated: " + bank.name() + " knows of a later restart");
         Certificate<Commit> reported = Withdrawal.hasReported(bank)
                 ? Withdrawal.reportOf(bank).report().certificate()
                 : null;

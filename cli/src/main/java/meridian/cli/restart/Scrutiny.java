@@ -28,10 +28,11 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             losses.requireProved(own.report(), plan);
         }
         losses.review(plan, party.keysSince(plan));
-        for (OwnBank bank : banks) {
-            losses.requireReached(bank, plan);
+        for (OwnBank bank : banks) losses.requireReached(bank, plan);
+        // Even if the checks below fail, since a node may have to fetch the ledger first, or to serve it.
+        try (var stopped = new StoppedNodes(party.dir.open())) {
             // The banks that are locked on an accepted plan may need this one to finish it.
-            if (!rounds.wasAccepted()) new IdentityKeys(bank, plan).requireSeatsReachable();
+            for (OwnBank bank : banks) new LostActs(bank, plan).takeNodesBack(stopped, !rounds.wasAccepted());
         }
         try (var stopped = new StoppedNodes(party.dir.open())) {
             StoppedNode best = party.stopBestNode().map(stopped::hold).orElse(null);

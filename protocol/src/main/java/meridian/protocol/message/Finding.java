@@ -26,7 +26,7 @@ public sealed interface Finding extends Writable {
             .with(3, Chain.class, Chain::read)
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
-            .with(6, Members.class, in -> new Members(Roster.read(in), Hash.read(in), StateSummary.read(in)))
+            .with(6, Members.class, Members::read)
             .with(7, ResultAt.class, _ -> new ResultAt())
             .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)))
             .with(
@@ -114,6 +114,10 @@ public sealed interface Finding extends Writable {
 
     /// The roster, and the hash of the rest of the membership state: see [Roster#hashWith].
     record Members(Roster roster, Hash records, StateSummary summary) implements Finding {
+        public static Members read(Reader in) {
+            return new Members(Roster.read(in), Hash.read(in), StateSummary.read(in));
+        }
+
         @Override
         public void write(Writer out) {
             out.put(roster).put(records).put(summary);

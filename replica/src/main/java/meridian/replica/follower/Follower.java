@@ -2,6 +2,7 @@ package meridian.replica.follower;
 
 import static java.util.Objects.requireNonNull;
 
+import meridian.protocol.message.Finding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,6 +181,11 @@ public final class Follower implements Part {
     /// time. It is called on one of the node's loops.
     public void freeze(long minHeight, Duration timeout, Consumer<@Nullable Snapshot> taker) {
         execute(() -> pipeline.reads().add(new FreezeRead(minHeight, taker), timeout));
+    }
+
+    /// Gives a rehearsal the roster after the last block that it has executed, on the execution loop.
+    public void withMembers(Consumer<Finding.Members> taker) {
+        execute(() -> taker.accept(pipeline.members()));
     }
 
     /// Takes a snapshot now if the node has none, as on a young ledger.

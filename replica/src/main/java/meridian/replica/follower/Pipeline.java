@@ -5,6 +5,8 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import meridian.protocol.message.Finding;
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -118,6 +120,12 @@ final class Pipeline {
         if (last == null || follower.rehearses()) return;
         long epoch = last.endsEpoch() ? last.epoch() + 1 : last.epoch();
         if (follower.epochs().endOf(epoch) instanceof Handover.Certified(var certificate)) certified(certificate);
+    }
+
+    /// As its last block leaves them.
+    Finding.Members members() {
+        Ledger state = Objects.requireNonNull(ledger);
+        return new Finding.Members(state.membership().roster(), state.membership().recordsHash(), state.summary());
     }
 
     void ensureSnapshot() {

@@ -3,6 +3,8 @@ package meridian.replica.restart;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
+import org.jspecify.annotations.Nullable;
+import meridian.protocol.message.Finding;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -26,12 +28,14 @@ import meridian.protocol.wire.Writer;
 ///
 /// @param handovers lead from the genesis to the committee that is lost
 /// @param dropped what it leaves out that may have been certified
+/// @param ending the roster with which the ledger goes on. Plans of versions 1 and 2 lack it
 public record Plan(
         List<Handover> handovers,
         ProvenRoster banks,
         List<Report.Signed> reports,
         Restart.Order order,
-        List<Dropped> dropped)
+        List<Dropped> dropped,
+        Finding.@Nullable Members ending)
         implements Writable {
     /// The result of the restart's own block.
     public Commit last() {
@@ -75,10 +79,21 @@ public record Plan(
                         .seats()
                         .equals(seats),
                 "a seat has a key that its bank did not offer");
+        require(
+                ending == null
+                        ? verified.all().stream().allMatch(report -> report.version() < 3)
+                        : ending.roster().hashWith(ending.records()).equals(ending.summary().membership())
+                                && ending.summary().isIn(last()),
+                "the plan lacks the roster with which it ends");
         return verified;
     }
 
     public static Plan read(Reader in) {
+        Plan plan = readVersion2(in);
+        return new Plan(plan.handovers, plan.banks, plan.reports, plan.order, plan.dropped, in.optional(Finding.Members::read));
+    }
+
+    public static Plan readVersion2(Reader in) {
         List<Block> blocks = in.list(Integer.MAX_VALUE, Block::read);
         List<Dropped> dropped = in.list(Integer.MAX_VALUE, Dropped::read);
         return read(in, report -> Report.Signed.read(report, tail -> readTail(tail, blocks)), dropped);
@@ -105,7 +120,7 @@ public record Plan(
             brief.put(signed.signature());
         }
         out.list(positions.keySet(), (table, block) -> table.raw(block.array()));
-        out.list(dropped).list(handovers).put(banks).raw(brief.toBytes()).put(order);
+        out.list(dropped).list(handovers).put(banks).raw(brief.toBytes()).put(order).optional(ending);
     }
 
     private static Plan read(Reader in, Function<Reader, Report.Signed> report, List<Dropped> dropped) {
@@ -114,7 +129,8 @@ public record Plan(
                 ProvenRoster.read(in),
                 in.list(Roster.MAX_BANKS, report),
                 Restart.Order.read(in),
-                dropped);
+                dropped,
+                null);
     }
 
     /// A tail that repeated a block could make a small file into a report of any size.

@@ -2,6 +2,7 @@ package meridian.replica.restart;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import meridian.protocol.message.Finding;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -85,7 +86,9 @@ public final class Rehearsal {
         List<Commit> ends = play(reports, members);
         requireKeysInForce(signed, banks.roster());
         var order = new Restart.Order(ends);
-        return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order, List.copyOf(dropped));
+        var ending = new CompletableFuture<Finding.Members>();
+        follower.withMembers(ending::complete);
+        return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order, List.copyOf(dropped), node.waiter().await(ending, "read its roster"));
     }
 
     /// Refuses unless this node reaches the very results that the plan names.

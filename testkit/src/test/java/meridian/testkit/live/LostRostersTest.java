@@ -1,7 +1,11 @@
 package meridian.testkit.live;
 
+import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
+import meridian.protocol.roster.Bank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +129,85 @@ class LostRostersTest extends CeremonySandbox {
         run("restart sign " + file);
         run("restart finish " + file);
         awaitPayment();
+    }
+
+    /// No bank replays on another's node, so all but B01 must fetch the ledger from core-1 first.
+    @Test
+    void theOnlyCopyIsFetchedThoughItsNodeReplacedItsIdentityKeyInLostBlocks() throws Exception {
+        for (String node : List.of("core-1", "core-2")) run("bank rotate-node-key " + node);
+        loseAllButTheCopy();
+        run("start core-1 core-2");
+        report();
+        run(plan(file));
+
+        run("restart sign " + file + as("B01"));
+        eventually("a second signature", () -> {
+            boolean hasSigned = exitCode("restart sign " + file + as("B02")) == 0;
+            // Each attempt restarts the node.
+            if (!hasSigned) Thread.sleep(Duration.ofSeconds(15));
+            return hasSigned;
+        });
+        run("restart sign " + file);
+        run("restart finish " + file);
+        awaitPayment();
+    }
+
+    @Test
+    void aNodeThatWentBackComesForwardWhenTheLostBlocksReturn() throws Exception {
+        int port = cluster().genesis().roster().nodes().getFirst().address().port();
+        run("bank rotate-node-key core-2");
+        run("bank move core-2 127.0.0.1:" + (port + 17));
+        run("down");
+        List<String> returning = List.of("core-1", "core-2", "core-3");
+        for (String node : returning) Files.move(dataOf(node), root.resolve(node));
+        loseAllButTheCopy();
+        report();
+        run(plan(file));
+        fails("other banks must sign it first", "restart sign " + file + as("B02"));
+
+        for (var node : cluster().nodes()) DurableFiles.deleteTree(dataOf(node.name()));
+        for (String node : returning) Files.move(root.resolve(node), dataOf(node));
+        run("start core-1 core-2 core-3");
+        run("restart cancel");
+        awaitPayment();
+    }
+
+    @Test
+    void nodesThatMovedInLostBlocksGoBackToTheirPortsOrGetNoSeat() throws Exception {
+        int port = cluster().genesis().roster().nodes().getFirst().address().port();
+        run("bank move core-1 127.0.0.1:" + (port + 17));
+        run("bank move core-3 127.0.0.1:" + (port + 19));
+        int kept = cluster().genesis().roster().requireNode("core-4").address().port();
+        run("bank move core-4 localhost:" + kept);
+        loseAllButTheCopy();
+        report();
+        run(plan(file));
+
+        fails("core-4 has moved to localhost:" + kept, "restart sign " + file);
+        Files.delete(dir.resolve("core-4/moved"));
+        run("restart sign " + file);
+        run("restart finish " + file);
+        awaitPayment();
+    }
+
+    @Test
+    void oneRotationLetsABankPayAgainWhosePaymentAndGatewayKeysAreOfLostBlocks() throws Exception {
+        for (String kind : List.of("payment", "gateway")) run("bank rotate-key " + kind + as("B01"));
+        loseAllButTheCopy();
+        report();
+        run(plan(file));
+        run("restart sign " + file);
+        var finished = Launcher.run("restart", "finish", file, "--dir", dir);
+        finished.succeeded();
+        String notes = finished.err();
+        assertTrue(notes.contains("The payment key of B01 is not in force"), notes);
+
+        eventually("a payment of another bank", () -> exitCode("pay B02-1 B01-1 1.00") == 0);
+        run("bank rotate-key payment" + as("B01"));
+        awaitPayment();
+        Bank bank = OwnNodes.bestKnownRoster(cluster()).requireBank("B01");
+        assertEquals(List.of(KeyFile.read(dir.resolve("banks/B01/payment.key")).key()), bank.paymentKeys());
+        assertEquals(List.of(KeyFile.read(dir.resolve("banks/B01/gateway.key")).key()), bank.gatewayKeys());
     }
 
     private void rotate(String bank) {

@@ -2,11 +2,20 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static meridian.testkit.scenario.Plots.assertServes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import meridian.replica.restart.Plan;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.roster.Address;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.message.Finding;
+import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.act.Change;
 import meridian.protocol.vote.Commit;
@@ -77,24 +86,33 @@ class CeremonyTest {
 
     @Test
     void aMemberThatAnUncertifiedActHasRestedGetsNoSeat() {
-        consortium.runFor(ofSeconds(1));
-        consortium
-                .network()
-                .drop(sent ->
-                        sent.message().statements().stream().anyMatch(signed -> signed.statement() instanceof Commit));
         String resting = consortium.voters().getLast().name();
-        Plots.enact(
-                consortium,
-                consortium.leader(),
-                new Change.RestNode(resting, true),
-                consortium.roster().banks());
-        consortium.runFor(ofMillis(50));
-        consortium.hosts().forEach(Host::kill);
-        consortium.network().heal();
+        enactWithNoCertificate(new Change.RestNode(resting, true));
 
         restartAfterAPowerLoss();
 
         assertFalse(consortium.roster().isSeated(resting));
+    }
+
+    /// A bank that has no copy of the ledger takes its nodes' keys and addresses from there.
+    @Test
+    void aPlanProvesTheRosterAfterItsUncertifiedBlocks() {
+        String node = consortium.voters().getLast().name();
+        var address = new Address(node, 77);
+        enactWithNoCertificate(new Change.MoveNode(node, address));
+
+        Plan plan = restartAfterAPowerLoss();
+
+        Finding.Members ending = requireNonNull(plan.ending());
+        assertEquals(address, ending.roster().requireNode(node).address());
+        assertNotEquals(address, plan.banks().roster().requireNode(node).address());
+        var stale = new Finding.Members(plan.banks().roster(), plan.banks().recordsHash(), plan.banks().state());
+        var mixed = new Finding.Members(stale.roster(), ending.records(), ending.summary());
+        var founding = EpochChain.of(consortium.genesis(), consortium.domain().scheme());
+        for (Finding.Members other : Arrays.asList(stale, mixed, null)) {
+            var forged = new Plan(plan.handovers(), plan.banks(), plan.reports(), plan.order(), plan.dropped(), other);
+            assertThrows(MalformedException.class, () -> forged.check(founding));
+        }
     }
 
     /// Only the ledger can end a rest, and it has stopped.
@@ -120,11 +138,25 @@ class CeremonyTest {
         assertFalse(four.roster().requireNode(resting).resting());
     }
 
-    private void restartAfterAPowerLoss() {
+    private void enactWithNoCertificate(Change change) {
+        consortium.runFor(ofSeconds(1));
+        consortium
+                .network()
+                .drop(sent ->
+                        sent.message().statements().stream().anyMatch(signed -> signed.statement() instanceof Commit));
+        Plots.enact(consortium, consortium.leader(), change, consortium.roster().banks());
+        consortium.runFor(ofMillis(50));
+        consortium.hosts().forEach(Host::kill);
+        consortium.network().heal();
+    }
+
+    private Plan restartAfterAPowerLoss() {
         consortium.hosts().forEach(Host::kill);
         consortium.nodes().forEach(node -> node.disk().loseAllUnsynced());
         lost.forEach(SimNode::wipe);
-        assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
+        var ceremony = new Ceremony(consortium, consortium.newDice());
+        assertTrue(ceremony.hold());
         assertServes(consortium);
+        return ceremony.plan();
     }
 }

@@ -181,7 +181,7 @@ class RestartSignaturesTest extends SevenBanks {
         var approvals =
                 signers.stream().map(bank -> approval(sound.order(), bank)).toList();
         Function<ProvenRoster, Plan> under =
-                banks -> new Plan(sound.handovers(), banks, forged, sound.order(), sound.dropped());
+                banks -> new Plan(sound.handovers(), banks, forged, sound.order(), sound.dropped(), sound.ending());
         assertThrows(MalformedException.class, () -> finish(honest, under.apply(sound.banks()), approvals));
 
         Plan stale = under.apply(earlier);

@@ -1,0 +1,98 @@
+package meridian.cli.consortium;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import meridian.cli.CommandFailure;
+import meridian.cli.PublicFiles;
+import meridian.cli.Terminal;
+import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.node.NodeSettings;
+import meridian.protocol.roster.Address;
+import meridian.transport.process.DurableFiles;
+
+/// The address to which a node last moved. It is noted beside its settings, since a restart ceremony may go on from
+/// blocks before the move, and the settings do not tell a moved node from one behind a proxy.
+public record LastMove(Cluster cluster, Entry node) {
+    void note(Address to) throws IOException {
+        DurableFiles.replace(file(), (to + "\n").getBytes(UTF_8));
+    }
+
+    public boolean hasLeft(Address listed) {
+        return Files.exists(file()) && !address().equals(listed);
+    }
+
+    /// Refuses unless the node is at that address, or [#goBackTo] can take it there.
+    public void requireWayBackTo(Address listed) throws IOException {
+        if (hasLeft(listed) && listeningAt(listed).isEmpty()) {
+            throw new CommandFailure(describe(listed) + ": plan again with other members, or make that address reach"
+                    + " it and delete " + file());
+        }
+    }
+
+    /// For a node that is stopped. It says what is left to do.
+    public void goBackTo(Address listed) throws IOException {
+        if (!hasLeft(listed)) return;
+        Optional<Address> listen = listeningAt(listed);
+        Terminal.note(describe(listed) + (listen.isPresent() ? ", where it listens again" : "")
+                + ": repeat 'meridian bank move' once the ledger runs");
+        if (listen.isEmpty()) return;
+        DurableFiles.move(file(), undone());
+        new NodeChanges(cluster, node.name()).listenOn(listen.get());
+    }
+
+    /// Undoes [#goBackTo].
+    public void redo() throws IOException {
+        if (!Files.exists(undone())) return;
+        Address listen = listen();
+        if (listen != null)
+            new NodeChanges(cluster, node.name()).listenOn(new Address(listen.host(), addressIn(undone()).port()));
+        DurableFiles.move(undone(), file());
+    }
+
+    public void forgetIfUndone() throws IOException {
+        DurableFiles.delete(undone());
+    }
+
+    /// Empty unless only its own port has changed, and the old one is to be had.
+    private Optional<Address> listeningAt(Address listed) throws IOException {
+        Address listen = listen();
+        if (listen == null || !address().host().equals(listed.host())) return Optional.empty();
+        if (listen.port() != address().port()) return Optional.empty();
+        try {
+            OwnPorts.requireFree(cluster, node.name(), listed.port());
+        } catch (CommandFailure taken) {
+            return Optional.empty();
+        }
+        return Optional.of(new Address(listen.host(), listed.port()));
+    }
+
+    private String describe(Address listed) {
+        return node.name() + " has moved to " + address() + " in blocks that the plan lacks, and is called at " + listed;
+    }
+
+    private Address address() {
+        return addressIn(file());
+    }
+
+    private static Address addressIn(Path file) {
+        return PublicFiles.read(file, bytes -> Address.parse(new String(bytes, UTF_8).strip()));
+    }
+
+    private @Nullable Address listen() {
+        return NodeSettings.read(cluster.settingsOf(node)).listen();
+    }
+
+    private Path undone() {
+        return file().resolveSibling("moved.undone");
+    }
+
+    private Path file() {
+        return cluster.settingsOf(node).resolveSibling("moved");
+    }
+}
