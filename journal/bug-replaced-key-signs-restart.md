@@ -16,7 +16,9 @@
 
 **What is left.** A bank whose nodes never saw the change, or that has lost that file too, and that reaches no honest node. It sees just what it would see had there been no change, so no design can make it refuse. `KnownRestartGapsTest.aBankThatNeverSawAChangeOfKeyRefusesAReportUnderAReplacedKey` is marked `@KnownBug`. Offline `verify` is in the same position.
 
-What matters is whether the restart can be finished. The change was certified, so with at most f liars, the thief among them, f + 1 honest members executed it, and their banks refuse the thief's report. No bank then confirms without both `--void-lost-blocks` and `--members-gone`. That assumes that they did not crash between executing the block and noting it, and then lose their data.
+What matters is whether the restart can be finished. The change was certified, so 2f + 1 members executed it. If at most f banks lie or have a replaced key in other hands, f + 1 of those members' banks do neither, and refuse the thief's report. No bank then confirms without both `--void-lost-blocks` and `--members-gone`. That assumes that they did not crash between executing the block and noting it, and then lose their data.
+
+We first counted only the thief. A model-run test refuted that: with one liar and one victim among four seats, a ceremony finished with `--void-lost-blocks` alone, and the old committee went on. The thief's signature says that the victim's member abstains, and it does not. The signers see exactly what they would see in an honest ceremony from which f members stay away. So asking for `--members-gone` there means asking whenever any member is absent, and f + 1 victims would defeat that too.
 
 **Not built.** A change of key could count as complete only once n - q + 1 + f banks have acknowledged their notes, so that any q signers include an honest one that has it. That needs a signed message from every node, a way to the command, and 12 banks of 30 up for each change. It would add only the case with both options, and the lone bank would still sign.
 

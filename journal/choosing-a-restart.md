@@ -10,7 +10,7 @@ Two rounds of cures to the restart ceremony each grew new holes. This design rep
 
 There are n banks that are not suspended, and q = ⌊2n/3⌋ + 1 are the consortium.
 
-- At most f banks lie, with n ≥ 3f + 1. Whoever holds a stolen governance key that a plan's roster names is one of them.
+- At most f banks lie, with n ≥ 3f + 1. A bank is one of them if the governance key that a plan's roster names for it is in other hands, whoever the thief is.
 - An honest bank uses its governance key in one folder, where a lock keeps two commands apart, and does not roll back `banks/NAME/restart*`. It moves a node's `signed-restart-*` and `NODE.known-banks` with the identity key. Data folders may be lost or swapped at any time. A member that votes from an old copy unnoticed counts among the f, as everywhere, since certificates could otherwise be of two chains.
 - The rosters that one ceremony's plans name are so alike that a consortium of one and a consortium of another share an honest bank. No bank votes under a roster that its own node knows to be outdated, so they differ only if banks were admitted or suspended in blocks that some signers lack.
 - For progress, q honest banks take part, with `--void-lost-blocks` if others stay away, one holds the ledger, and they stop starting ballots for long enough to finish one. A bank keeps the keys that it has replaced, since a plan's roster may name one.

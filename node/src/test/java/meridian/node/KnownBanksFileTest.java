@@ -20,6 +20,7 @@ class KnownBanksFileTest {
     }
 
     private static NodeSettings node(String name, Path key) {
-        return new NodeSettings(name, key, key, key, key, null, new HttpSettings(new Address("127.0.0.1", 10), null), null, null);
+        return new NodeSettings(
+                name, key, key, key, key, null, new HttpSettings(new Address("127.0.0.1", 10), null), null, null);
     }
 }

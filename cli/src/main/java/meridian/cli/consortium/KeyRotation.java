@@ -1,7 +1,5 @@
 package meridian.cli.consortium;
 
-import org.jspecify.annotations.Nullable;
-import meridian.protocol.roster.Roster;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -27,7 +25,9 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Roster;
 import meridian.transport.process.KeyFile;
+import org.jspecify.annotations.Nullable;
 
 /// Replaces a bank's payment, gateway, treasury or governance key.
 final class KeyRotation {

@@ -2,7 +2,6 @@ package meridian.cli.consortium;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.node.NodeSettings;
 import meridian.protocol.roster.Address;
 import meridian.transport.process.DurableFiles;
+import org.jspecify.annotations.Nullable;
 
 /// The address to which a node last moved. It is noted beside its settings, since a restart ceremony may go on from
 /// blocks before the move, and the settings do not tell a moved node from one behind a proxy.
@@ -51,7 +51,8 @@ public record LastMove(Cluster cluster, Entry node) {
         if (!Files.exists(undone())) return;
         Address listen = listen();
         if (listen != null)
-            new NodeChanges(cluster, node.name()).listenOn(new Address(listen.host(), addressIn(undone()).port()));
+            new NodeChanges(cluster, node.name())
+                    .listenOn(new Address(listen.host(), addressIn(undone()).port()));
         DurableFiles.move(undone(), file());
     }
 
@@ -73,7 +74,8 @@ public record LastMove(Cluster cluster, Entry node) {
     }
 
     private String describe(Address listed) {
-        return node.name() + " has moved to " + address() + " in blocks that the plan lacks, and is called at " + listed;
+        return node.name() + " has moved to " + address() + " in blocks that the plan lacks, and is called at "
+                + listed;
     }
 
     private Address address() {

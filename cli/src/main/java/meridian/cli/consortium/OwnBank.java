@@ -1,13 +1,12 @@
 package meridian.cli.consortium;
 
-import meridian.protocol.crypto.PublicKey;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -15,6 +14,7 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;

@@ -39,7 +39,8 @@ record LostActs(OwnBank bank, Plan plan) {
         takeNodesBack(stopped, false);
         for (Entry node : bank.nodes()) new WayBack(bank.cluster(), node).makeFinal();
         for (KeyKind kind : KINDS) {
-            if (plan.ending() != null && bank.holdsKeyOutOfForce(kind, plan.ending().roster()))
+            if (plan.ending() != null
+                    && bank.holdsKeyOutOfForce(kind, plan.ending().roster()))
                 Terminal.note("The " + Json.nameOf(kind) + " key of " + bank.name() + " is not in force, and one"
                         + " that it had replaced may be: run 'meridian bank rotate-key " + Json.nameOf(kind)
                         + "' as soon as the ledger runs");

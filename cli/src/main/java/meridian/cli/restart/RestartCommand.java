@@ -1,7 +1,5 @@
 package meridian.cli.restart;
 
-import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.protocol.crypto.Hash;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +16,7 @@ import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Startup;
 import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
@@ -26,6 +25,7 @@ import meridian.cli.restart.RestartFiles.PlanFile;
 import meridian.cli.restart.RestartFiles.ReportFile;
 import meridian.client.store.EarlyFile;
 import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
@@ -236,11 +236,16 @@ public final class RestartCommand extends CommandGroup {
             if (node != null) install(node, plan, reports, handovers);
             Hash ledger = cluster.genesis().hash();
             var contacts = plan.ending() == null
-                    ? new RosterFile(ledger, plan.banks().certificate().statement().height(), plan.banks().roster(), handovers)
+                    ? new RosterFile(
+                            ledger,
+                            plan.banks().certificate().statement().height(),
+                            plan.banks().roster(),
+                            handovers)
                     : new RosterFile(ledger, plan.last().height(), plan.ending().roster(), handovers);
             for (Path roster : cluster.besideGenesis(cluster.processes(), RosterFile.NAME))
                 DurableFiles.replace(roster, contacts.toJson());
-            byte[] restarts = Json.toBytes(EpochsFile.toJson(cluster.genesis(), party.founding().extend(handovers), 1));
+            byte[] restarts = Json.toBytes(
+                    EpochsFile.toJson(cluster.genesis(), party.founding().extend(handovers), 1));
             DurableFiles.replace(cluster.dir().resolve(EpochsFile.RESTARTS), restarts);
             for (Path copy : cluster.besideGenesis(cluster.processes(), EpochsFile.RESTARTS))
                 DurableFiles.replace(copy, restarts);

@@ -93,7 +93,13 @@ public final class RestartFiles {
             int version = versionOf(json, PLAN, PLAN_VERSION);
             byte[] encoded = Json.hex(ofThisLedger(json, PLAN + version), "plan");
             var plan = new PlanFile(
-                    Reader.decode(encoded, switch (version) { case 1 -> Plan::readVersion1; case 2 -> Plan::readVersion2; default -> Plan::read; }),
+                    Reader.decode(
+                            encoded,
+                            switch (version) {
+                                case 1 -> Plan::readVersion1;
+                                case 2 -> Plan::readVersion2;
+                                default -> Plan::read;
+                            }),
                     Approvals.fromJson(json),
                     version > 2 ? Votes.fromJson(json) : Votes.none(1, List.of()));
             Claims.requireSame(json, claimsOf(plan, version).set("plan", json.get("plan")));

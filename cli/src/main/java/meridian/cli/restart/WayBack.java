@@ -45,7 +45,8 @@ record WayBack(Cluster cluster, Entry node) {
     /// Does nothing unless the node has gone back. One that has heard of a restart since stays there.
     void undo(StoppedNodes stopped) throws IOException, InterruptedException {
         if (!Files.exists(file())) return;
-        Left left = PublicFiles.read(file(), bytes -> Reader.decode(bytes, in -> new Left(in.u64(), PublicKey.read(in))));
+        Left left =
+                PublicFiles.read(file(), bytes -> Reader.decode(bytes, in -> new Left(in.u64(), PublicKey.read(in))));
         if (!stopped.stop(node).storedEpochs().wasRestartedSince(left.epoch())) {
             move().redo();
             if (keeps(left.key())) use(left.key());

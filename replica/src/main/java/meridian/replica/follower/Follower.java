@@ -2,7 +2,6 @@ package meridian.replica.follower;
 
 import static java.util.Objects.requireNonNull;
 
-import meridian.protocol.message.Finding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.message.Finding;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;

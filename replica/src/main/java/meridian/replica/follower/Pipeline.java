@@ -5,17 +5,17 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import meridian.protocol.message.Finding;
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.Finding;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
@@ -125,7 +125,8 @@ final class Pipeline {
     /// As its last block leaves them.
     Finding.Members members() {
         Ledger state = Objects.requireNonNull(ledger);
-        return new Finding.Members(state.membership().roster(), state.membership().recordsHash(), state.summary());
+        return new Finding.Members(
+                state.membership().roster(), state.membership().recordsHash(), state.summary());
     }
 
     void ensureSnapshot() {

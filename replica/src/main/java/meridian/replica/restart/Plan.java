@@ -3,8 +3,6 @@ package meridian.replica.restart;
 import static java.util.Objects.requireNonNull;
 import static meridian.protocol.wire.MalformedException.require;
 
-import org.jspecify.annotations.Nullable;
-import meridian.protocol.message.Finding;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +11,7 @@ import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.message.Finding;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.ProvenRoster;
@@ -23,6 +22,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// What the banks are asked to sign, with all that they need in order to check it.
 ///
@@ -82,7 +82,9 @@ public record Plan(
         require(
                 ending == null
                         ? verified.all().stream().allMatch(report -> report.version() < 3)
-                        : ending.roster().hashWith(ending.records()).equals(ending.summary().membership())
+                        : ending.roster()
+                                        .hashWith(ending.records())
+                                        .equals(ending.summary().membership())
                                 && ending.summary().isIn(last()),
                 "the plan lacks the roster with which it ends");
         return verified;
@@ -90,7 +92,8 @@ public record Plan(
 
     public static Plan read(Reader in) {
         Plan plan = readVersion2(in);
-        return new Plan(plan.handovers, plan.banks, plan.reports, plan.order, plan.dropped, in.optional(Finding.Members::read));
+        return new Plan(
+                plan.handovers, plan.banks, plan.reports, plan.order, plan.dropped, in.optional(Finding.Members::read));
     }
 
     public static Plan readVersion2(Reader in) {
@@ -120,7 +123,12 @@ public record Plan(
             brief.put(signed.signature());
         }
         out.list(positions.keySet(), (table, block) -> table.raw(block.array()));
-        out.list(dropped).list(handovers).put(banks).raw(brief.toBytes()).put(order).optional(ending);
+        out.list(dropped)
+                .list(handovers)
+                .put(banks)
+                .raw(brief.toBytes())
+                .put(order)
+                .optional(ending);
     }
 
     private static Plan read(Reader in, Function<Reader, Report.Signed> report, List<Dropped> dropped) {

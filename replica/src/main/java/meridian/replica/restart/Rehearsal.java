@@ -2,7 +2,6 @@ package meridian.replica.restart;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import meridian.protocol.message.Finding;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
+import meridian.protocol.message.Finding;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
@@ -88,7 +88,13 @@ public final class Rehearsal {
         var order = new Restart.Order(ends);
         var ending = new CompletableFuture<Finding.Members>();
         follower.withMembers(ending::complete);
-        return new Plan(base.epochs().handoversTo(order.epoch()), banks, signed, order, List.copyOf(dropped), node.waiter().await(ending, "read its roster"));
+        return new Plan(
+                base.epochs().handoversTo(order.epoch()),
+                banks,
+                signed,
+                order,
+                List.copyOf(dropped),
+                node.waiter().await(ending, "read its roster"));
     }
 
     /// Refuses unless this node reaches the very results that the plan names.

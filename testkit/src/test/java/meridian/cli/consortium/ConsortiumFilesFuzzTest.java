@@ -95,7 +95,8 @@ class ConsortiumFilesFuzzTest {
                 banks,
                 List.of(report()),
                 order,
-                List.of(new Dropped(Dropped.Reason.LOST, 7, order.hash(), List.of("B01"))), found);
+                List.of(new Dropped(Dropped.Reason.LOST, 7, order.hash(), List.of("B01"))),
+                found);
         var good = new RestartFiles.PlanFile(plan, List.of(Approval.of(order, "B01", GOVERNOR, DOMAIN)));
 
         fuzz(restartFiles.toJson(good), "plan", input -> {

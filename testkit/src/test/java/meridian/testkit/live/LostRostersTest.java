@@ -4,14 +4,15 @@ import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
-import meridian.protocol.roster.Bank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import meridian.cli.Main;
 import meridian.cli.consortium.OwnNodes;
+import meridian.protocol.json.Json;
+import meridian.protocol.roster.Bank;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,11 @@ class LostRostersTest extends CeremonySandbox {
         awaitPayment();
         run("pay B01-1 B02-1 1.00 --receipt " + receipt);
         loseAllButTheCopy();
+        Path own = Files.copy(dir.resolve("genesis.json"), dir.resolve("core-2/genesis.json"));
+        Path settings = dir.resolve("core-2/settings.json");
+        Files.write(
+                settings,
+                Json.toBytes(Json.parse(Files.readAllBytes(settings)).asObject().put("genesis", own.toString())));
         Launcher.run(verify).succeeded();
 
         report();
@@ -111,6 +117,24 @@ class LostRostersTest extends CeremonySandbox {
         run("restart sign " + file);
         run("restart finish " + file);
         Launcher.run(verify).failedWith("proves nothing");
+        Launcher.run("verify", receipt, "--genesis", own).failedWith("proves nothing");
+    }
+
+    @Test
+    void anEarlierCeremonysFileLeavesTheLaterRestartOnRecord() throws Exception {
+        Path second = root.resolve("second.json");
+        for (Path each : List.of(file, second)) {
+            run("down");
+            report();
+            run(plan(each));
+            run("restart sign " + each);
+            run("restart finish " + each);
+            awaitPayment();
+        }
+        String restarts = Files.readString(dir.resolve("restarts.json"));
+
+        assertEquals(1, exitCode("restart finish " + file));
+        assertEquals(restarts, Files.readString(dir.resolve("restarts.json")));
     }
 
     @Test

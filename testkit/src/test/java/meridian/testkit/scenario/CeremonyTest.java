@@ -3,22 +3,22 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static meridian.testkit.scenario.Plots.assertServes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import meridian.replica.restart.Plan;
-import meridian.protocol.wire.MalformedException;
-import meridian.protocol.roster.Address;
-import meridian.protocol.proof.EpochChain;
-import meridian.protocol.message.Finding;
 import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.act.Change;
+import meridian.protocol.message.Finding;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.roster.Address;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Plan;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -106,7 +106,8 @@ class CeremonyTest {
         Finding.Members ending = requireNonNull(plan.ending());
         assertEquals(address, ending.roster().requireNode(node).address());
         assertNotEquals(address, plan.banks().roster().requireNode(node).address());
-        var stale = new Finding.Members(plan.banks().roster(), plan.banks().recordsHash(), plan.banks().state());
+        var stale = new Finding.Members(
+                plan.banks().roster(), plan.banks().recordsHash(), plan.banks().state());
         var mixed = new Finding.Members(stale.roster(), ending.records(), ending.summary());
         var founding = EpochChain.of(consortium.genesis(), consortium.domain().scheme());
         for (Finding.Members other : Arrays.asList(stale, mixed, null)) {
