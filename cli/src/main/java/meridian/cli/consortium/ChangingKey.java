@@ -12,7 +12,7 @@ import meridian.transport.process.SecretFiles;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
 /// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
-record ChangingKey(Path file) {
+public record ChangingKey(Path file) {
     Signer next() throws IOException {
         Path next = sibling(".next");
         if (!hasNext()) {
@@ -50,7 +50,7 @@ record ChangingKey(Path file) {
         adoptAndKeepOld();
     }
 
-    void confirm() throws IOException {
+    public void confirm() throws IOException {
         DurableFiles.delete(sibling(".old"));
     }
 

@@ -10,6 +10,7 @@ import meridian.cli.consortium.OwnBank;
 import meridian.protocol.act.Change.KeyKind;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
 import meridian.replica.restart.Plan;
 
 /// A bank's files may follow acts in blocks that are lost. The roster with which the plan ends decides: a node is
@@ -26,9 +27,11 @@ record LostActs(OwnBank bank, Plan plan) {
         for (Entry node : bank.nodes()) {
             var way = new WayBack(bank.cluster(), node);
             way.undo(stopped);
-            Node listed = plan.ending() == null ? null : plan.ending().roster().node(node.name());
+            if (plan.ending() == null) continue;
+            Roster roster = plan.ending().roster();
+            Node listed = roster.node(node.name());
             if (listed == null) continue;
-            if (checksSeats && plan.ending().roster().isSeated(node.name())) requireReachable(way, listed);
+            if (checksSeats && roster.isSeated(node.name())) requireReachable(way, listed);
             if (way.leadsTo(listed) && !hasGoneOn(stopped.stop(node)))
                 way.take(listed, plan.order().epoch());
         }
@@ -37,7 +40,7 @@ record LostActs(OwnBank bank, Plan plan) {
     /// For a plan that is chosen. It says which acts to repeat.
     void settle(StoppedNodes stopped) throws IOException, InterruptedException {
         takeNodesBack(stopped, false);
-        for (Entry node : bank.nodes()) new WayBack(bank.cluster(), node).makeFinal();
+        for (Entry node : bank.nodes()) new WayBack(bank.cluster(), node).settle();
         for (KeyKind kind : KINDS) {
             if (plan.ending() != null
                     && bank.holdsKeyOutOfForce(kind, plan.ending().roster()))

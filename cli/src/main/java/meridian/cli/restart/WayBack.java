@@ -7,6 +7,7 @@ import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.consortium.ChangingKey;
 import meridian.cli.consortium.LastMove;
 import meridian.node.FormerKeyFiles;
 import meridian.node.NodeSettings;
@@ -51,10 +52,16 @@ record WayBack(Cluster cluster, Entry node) {
             move().redo();
             if (keeps(left.key())) use(left.key());
         }
-        makeFinal();
+        forget();
     }
 
-    void makeFinal() throws IOException {
+    /// The node stays where it is. An interrupted rotation of its key is over too, or the next would undo this.
+    void settle() throws IOException {
+        if (Files.exists(file())) new ChangingKey(keyFile()).confirm();
+        forget();
+    }
+
+    private void forget() throws IOException {
         move().forgetIfUndone();
         DurableFiles.delete(file());
     }

@@ -2,6 +2,7 @@ package meridian.testkit.live;
 
 import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -149,10 +150,16 @@ class LostRostersTest extends CeremonySandbox {
         Files.write(identity, keys.subList(0, 1));
         fails("core-3 lacks the identity key", "restart sign " + file);
         Files.write(identity, keys);
+        // As if its rotation had been interrupted at the last step.
+        Path old = Files.copy(identity, identity.resolveSibling("identity.key.old"));
+        Files.write(old, keys.subList(1, 2));
 
         run("restart sign " + file);
         run("restart finish " + file);
         awaitPayment();
+
+        run("bank rotate-node-key core-3");
+        assertFalse(keys.contains(Files.readAllLines(identity).getFirst()));
     }
 
     /// No bank replays on another's node, so all but B01 must fetch the ledger from core-1 first.
