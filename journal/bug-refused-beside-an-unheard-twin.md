@@ -11,7 +11,7 @@ And a wiped writer called an outcome new that its cut-off spare [had shown](bug-
 A lease does not help, since an outage outlasts any. Nor does asking more of a takeover: to meet every f+1 members in an honest one it would need them all, and a wiped gateway could not pay while one member is down.
 
 **Fix.** The number of a bank's gateways is a setting. Without it `refused` always takes 2f+1 members, which is proof. Only with `"gateways": 1` are f+1 enough in an outage, and then only while no member names another opening and
-the writer has never learnt of a twin. With more, a resend is new only if that many less one have been asked. The tools that make gateways write the number, so a wipe does not lose it.
+the writer has never learnt of a twin. With more, a resend is new only if that many less one have been asked. The tools that make gateways write the number, [at first not always the right one](bug-spare-not-counted.md), so a wipe does not lose it.
 `add-spare` raises it in the settings, and then at each running gateway, before the spare exists.
 
 **Test.** `ProvenRefusalsTest` has the liar against the default, against a spare that is added during the cut, and against a wiped writer. `FirstAnswersTest` has the wiped writer, and `FailedGatewayTest` has `add-spare` on real processes.
@@ -20,6 +20,12 @@ the writer has never learnt of a twin. With more, a resend is new only if that m
 
 **Left.** The setting can be false: somebody starts a second gateway by hand beside one that says 1. That is harmless once a letter has passed between them. If none ever has, the cut and the liar still bring a false `refused`,
 which `ProvenRefusalsTest` shows as a known failure. Leaving the setting out rules that out too.
+
+With the setting left out, a writer asks only as many spares as it has heard from at once. So it can still call an outcome new that a spare has shown which it never heard from, or which
+another has replaced in that count.
+
+**Not built.** A false `"gateways": 1` does have a cure in all but one case, which a model-run test of the fix pointed out. A gateway that says 1 could mark its opening as sole on the ledger, and a gateway that does not say 1 would
+follow such an opening only once that writer has answered its letter, or on `takeover`. Only two copies that both say 1 would be left. It changes the opening's format, and costs automatic failover to a twin that the writer never met.
 
 **Not chosen.** Always `unknown` in an outage: 2.0.0 told a bank with one gateway `refused`, and there it is true. Never `replayed: false` for a resend unless the number is stated: programs for 2.0.0 may book on it, and would miss
 payments with no fault at all.
