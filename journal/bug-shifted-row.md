@@ -7,15 +7,18 @@ comma and it left out its last cell, so it had as many cells as the header.
 
 **Cause.** The reader looked for a split only in the amount itself.
 
-**Fix.** `ShiftedCells` refuses a row that has a second reading: one or more of its texts go on over further cells, and every needed column still holds what
-such a column holds. The true reading of a shifted row is such a second reading, so every shifted row is refused, whichever separator it has, and whether
-it moves an amount or an account. Three readings are taken not to occur: a text that begins with the separator, one that is partly in quotation marks, and an amount of 13 digits
-under `deadline_ms`. `--total` rules out the readings with another amount, and no others.
+**Fix.** If some row is shorter than the header, the file's writer leaves out last cells. `ShiftedCells` then refuses a row that has a second reading: one or more of its texts go on over
+further cells, and every needed column still holds an id, account or amount as it should. `--total` rules out the readings with another amount, and no others.
 
-**Test.** `TransferCsvTest.aRowThatASeparatorInItsTextMayHaveShiftedIsRefused`.
+**What no reader can find.** In a file whose rows are all whole, the shifted row is byte for byte a right one: `Invoices 12,13,75.50` is also 13 with a last cell of 75.50. Such a file is
+read as CSV defines it, as 2.0.0 did, and only a total shows the mistake. A directory is not checked at all, since the shape of its cells says too little and a refusal stops the gateway.
 
-**Cost.** A file with a text before its amount and a number after it, such as a fee, now needs `--total` or another order of columns. Other rows cannot clear it,
-since a shifted row looks just like them.
+**Test.** `TransferCsvTest.aRowThatASeparatorInItsTextMayHaveShiftedIsRefusedIfOthersLeaveCellsOut` and `aFileWhoseRowsAreAllWholeIsReadAsItStands`, and `DirectoryTest.notesMayStandOnBothSidesOfTheColumns`.
+
+**Cost.** A file with short rows, a text before its amount and a number after it needs `--total` or its missing separators.
+
+**Wrong at first.** The first rule refused every row with a second reading, in any table. A model-run test of it found that ordinary files with a fee after the amount were refused, and that a
+directory with notes on both sides kept an upgraded gateway from starting.
 
 ## Another currency's amount
 

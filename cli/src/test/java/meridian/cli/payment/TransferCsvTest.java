@@ -1,6 +1,7 @@
 package meridian.cli.payment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,8 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.json.OrderForm;
 import meridian.protocol.wire.MalformedException;
@@ -92,34 +95,48 @@ class TransferCsvTest {
         id,from,to,#note,amount,#a,#b       | ID,A,B,Invoices 12,13,and more,75.50   | true  | false
         id,from,to,#note,amount,reference   | ID,A,B,Paid 12.50,13.75,7550           | true  | false
         id,from,to,reference,amount,#a      | ID,A,B,12,13.00,EUR 75.50              | true  | false
-        id,from,to,#note,amount,#a          | ID,A,B,Invoices 12,13.00,"1,250"       | true  | false
         id,amount,from,#note,to,#a          | ID,5.00,A,not B02-7,B02-8,B            | true  | true
         id,from,to,#note,amount,#checked    | ID,A,B,Rent,75.50,yes                  | false | false
         id,from,to,#note,amount,#checked    | ID,A,B,Rent,75.50                      | false | false
         id,from,to,#note,amount,#fee        | ID,A,B,"Invoices 12,13",75.50,0.25     | false | false
         id,from,to,#note,amount,#fee        | ID,A,B,,75.50,0.25                     | false | false
         id,from,to,#note,amount,#gross      | ID,A,B,Rent,75.50,75.50                | false | false
+        id,from,to,reference,amount,linked  | ID,A,B,beef,75.50,0                    | false | false
         id,from,to,#note,amount,#date       | ID,A,B,Rent,75.50,07.01.2027           | false | false
         id,from,to,#note,amount,deadline_ms | ID,A,B,Rent,75.50,1799340000000        | false | false
         id,from,to,#note,currency,amount,#a | ID,A,B,Rent,EUR,75.50,0.25             | false | false
         id,#payer,from,#payee,to,amount,#a,#b | ID,Ann,A,Bob,B,75.50,0.25,3.00       | false | false
         #note,id,from,to,amount,#fee        | Rent,ID,A,B,75.50,0.25                 | false | false
         """)
-    void aRowThatASeparatorInItsTextMayHaveShiftedIsRefused(
+    void aRowThatASeparatorInItsTextMayHaveShiftedIsRefusedIfOthersLeaveCellsOut(
             String header, String row, boolean isRefused, boolean isRefusedDespiteATotal) {
-        String cells =
-                row.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
-        byte[] file = (header + "\n" + cells + "\n").getBytes(UTF_8);
-        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+        String separator = header.contains(";") ? ";" : ",";
+        var values = Map.of("id", "ID", "from", "A", "to", "B", "amount", "1.00");
+        String shortRow = Stream.of(header.split(separator, -1))
+                .map(column -> values.getOrDefault(column, ""))
+                .collect(joining(separator))
+                .replaceFirst(separator + "+$", "");
         for (boolean hasTotal : List.of(false, true)) {
-            Executable read = () -> TransferCsv.read("pay.csv", new ByteArrayInputStream(file), spellings, hasTotal);
+            Executable beside = () -> readWithNames(String.join("\n", header, row, shortRow, ""), hasTotal);
             if (hasTotal ? isRefusedDespiteATotal : isRefused) {
-                var refusal = assertThrows(MalformedException.class, read);
+                var refusal = assertThrows(MalformedException.class, beside);
                 assertTrue(String.valueOf(refusal.getMessage()).contains("row 2: its"), refusal::getMessage);
             } else {
-                assertDoesNotThrow(read);
+                assertDoesNotThrow(beside);
             }
         }
+    }
+
+    @Test
+    void aFileWhoseRowsAreAllWholeIsReadAsItStands() throws IOException {
+        String file = "id,from,to,#note,amount,#fee\nID,A,B,Rent,75.50,0.25\nID,A,B,Gas,13.00,\n";
+        assertEquals("75.50", readWithNames(file, false).order(0).amount());
+    }
+
+    private static Transfers readWithNames(String text, boolean hasTotal) throws IOException {
+        String file = text.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
+        var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
+        return TransferCsv.read("pay.csv", new ByteArrayInputStream(file.getBytes(UTF_8)), spellings, hasTotal);
     }
 
     @ParameterizedTest

@@ -120,7 +120,7 @@ public final class CsvInput {
                 if (summed != null && checkTotal(row, summed)) continue;
                 requireNothingUnread(cells, header);
                 rows.accept(row);
-                shifted.requireOneReading(row, cells);
+                shifted.see(row, cells);
                 if (summed != null) addToSum(row, summed);
                 if (summed != null && hasThreeDecimals) points.see(row, row.text(summed.column()));
                 splits.see(row, cells);
@@ -130,6 +130,7 @@ public final class CsvInput {
         }
         points.requireClear();
         splits.requireClear();
+        shifted.requireClear();
         if (!endsInData || text.endsWithLineEnd()) return;
         rowNumber--;
         String oddity = last.oddity(text.endsWithQuote());

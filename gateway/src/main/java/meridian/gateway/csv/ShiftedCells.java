@@ -4,22 +4,24 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import meridian.protocol.wire.MalformedException;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /// Finds a row whose text has an unquoted separator, and which leaves out as many cells at its end. Its count of cells
 /// is right, and under `#note,amount,#checked` the cells `Invoices 12,13,75.50` would pay 13.
 ///
-/// So a row is refused if it has a second reading: with longer texts, and every needed column still holding what such
-/// a column holds. Other rows prove nothing of this one. A control total rules out only the readings of another amount.
+/// A file whose rows are all whole is read as it stands. Where some row leaves cells out, none may have a second
+/// reading: with longer texts, and an id, account or amount in each needed column. A control total rules out only the
+/// readings of another amount.
 final class ShiftedCells {
-    private static final Pattern NUMBER = Pattern.compile("[-(]?\\p{Sc}?\\h?[0-9]+([.,][0-9]+)?\\)?");
     private static final Pattern TIME_MS = Pattern.compile("[0-9]{13}");
 
     /// Ids, accounts, numbers, and all else.
     private static final List<Pattern> SHAPES = List.of(
             Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
             Pattern.compile("\\p{Alpha}\\w*-[0-9]+"),
-            NUMBER);
+            Pattern.compile("[0-9]+([.,][0-9]+)?"));
 
     private final List<String> names;
     private final String separator;
@@ -27,10 +29,14 @@ final class ShiftedCells {
     private final int firstText;
     private final int lastNeeded;
     private final boolean shiftsOnlyOne;
+    private final int width;
+    private boolean hasShortRow;
+    private @Nullable MalformedException doubt;
 
     ShiftedCells(Header header, Columns columns) {
         this.columns = columns;
         names = header.names();
+        width = header.namedWidth();
         separator = header.format().getDelimiterString();
         lastNeeded = columns.required().stream().mapToInt(names::indexOf).max().orElseThrow();
         firstText =
@@ -41,9 +47,11 @@ final class ShiftedCells {
                 == 1;
     }
 
-    void requireOneReading(CsvInput.Row row, CSVRecord cells) {
+    void see(CsvInput.Row row, CSVRecord cells) {
+        hasShortRow |= cells.size() < width;
         int mostShift = cells.size() - 1 - lastNeeded;
-        if (firstText < 0 || mostShift <= 0) return;
+        // The shape of a directory's cell does not show whether it could stand in another column.
+        if (doubt != null || firstText < 0 || mostShift <= 0 || !columns.kinds().isEmpty()) return;
         // By how many cells the columns so far can have been pushed along.
         var shifts = new BitSet();
         int suspect = firstText;
@@ -62,13 +70,16 @@ final class ShiftedCells {
         }
         if (shifts.isEmpty()) return;
         String last = names.get(lastNeeded);
-        throw row.failure("its %s could be %s or, if the text %s goes on in the next cell, %s; make %s the last column"
+        doubt = row.failure("its %s could be %s or, if the text %s goes on in the next cell, %s; give every row all its cells"
                 .formatted(
                         last,
                         Cells.quote(cells.get(lastNeeded)),
                         Cells.quote(cells.get(suspect)),
-                        Cells.quote(cells.get(lastNeeded + shifts.nextSetBit(0))),
-                        last));
+                        Cells.quote(cells.get(lastNeeded + shifts.nextSetBit(0)))));
+    }
+
+    void requireClear() {
+        if (doubt != null && hasShortRow) throw doubt;
     }
 
     private boolean isText(int column) {
@@ -93,10 +104,8 @@ final class ShiftedCells {
 
     private static boolean isAmount(String text, Columns.Sum sum) {
         if (text.chars().noneMatch(Character::isDigit)) return false;
-        if (NUMBER.matcher(text).matches()) return true;
         try {
-            var _ = sum.minorUnits().applyAsLong(text);
-            return true;
+            return sum.minorUnits().applyAsLong(text) > 0 || sum.column().equals("balance");
         } catch (IllegalArgumentException _) {
             return false;
         }
