@@ -20,6 +20,8 @@ node has lost a stretch of blocks, a ceremony can also put the heights below tha
 
 ## Why an offline verifier cannot tell
 
+This holds for one that has only the receipt, the genesis and the epochs or `restarts.json`.
+
 A receipt that was issued before the ceremony is a commit with 2f+1 valid signatures, on either branch. All that the epochs hold of the kept branch's
 heights is the history root of its end. Whether a commit lies under a root can be decided only with a path, which did not exist when the receipt was issued.
 Had the banks kept the other branch, both receipts would be the same bytes, and the epochs would differ only in hashes that say nothing without that path.
@@ -27,6 +29,9 @@ So a verifier takes both or refuses both, and to refuse would void every true re
 
 A restart could list the abandoned commits, but only those that somebody hands in, and liars can sign further ones.
 
-What settles it is to fetch the receipt again. It then rests on the restart's end, and no receipt of the abandoned branch can.
+A model-run check of this argument showed what would tell them apart. The end's history root commits to every kept commit, so a verifier that also had the list of their hashes, 32 bytes a height,
+could check the list against the root and then judge every old receipt unchanged. The path for the receipt's height would do the same. Neither file exists yet, and neither was built.
+
+What settles it today is to fetch the receipt again. It then rests on the restart's end, and no receipt of the abandoned branch can.
 
 **Test.** `AbandonedReceiptsTest.aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch` is expected to fail.

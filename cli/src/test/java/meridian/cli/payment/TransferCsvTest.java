@@ -134,7 +134,8 @@ class TransferCsvTest {
     }
 
     private static Transfers readWithNames(String text, boolean hasTotal) throws IOException {
-        String file = text.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
+        String file =
+                text.replace("ID", ID.toString()).replaceAll("\\bA\\b", "B01-1").replaceAll("\\bB\\b", "B02-1");
         var spellings = new Spellings("EUR", 2, List.of("B01", "B02"));
         return TransferCsv.read("pay.csv", new ByteArrayInputStream(file.getBytes(UTF_8)), spellings, hasTotal);
     }

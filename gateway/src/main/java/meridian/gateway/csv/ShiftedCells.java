@@ -70,12 +70,13 @@ final class ShiftedCells {
         }
         if (shifts.isEmpty()) return;
         String last = names.get(lastNeeded);
-        doubt = row.failure("its %s could be %s or, if the text %s goes on in the next cell, %s; give every row all its cells"
-                .formatted(
-                        last,
-                        Cells.quote(cells.get(lastNeeded)),
-                        Cells.quote(cells.get(suspect)),
-                        Cells.quote(cells.get(lastNeeded + shifts.nextSetBit(0)))));
+        doubt = row.failure(
+                "its %s could be %s or, if the text %s goes on in the next cell, %s; give every row all its cells"
+                        .formatted(
+                                last,
+                                Cells.quote(cells.get(lastNeeded)),
+                                Cells.quote(cells.get(suspect)),
+                                Cells.quote(cells.get(lastNeeded + shifts.nextSetBit(0)))));
     }
 
     void requireClear() {
