@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -49,6 +50,15 @@ class DirectoryTest {
         for (int i = 0; i < ROWS; i++) rows.append("account," + numbered(i) + "," + first + "-" + i + "\n");
         file = Files.writeString(dir.resolve(Directory.NAME), rows);
         index = dir.resolve("directory.csv.index");
+    }
+
+    @Test
+    void notesMayStandOnBothSidesOfTheColumns() throws IOException {
+        Files.writeString(
+                file,
+                "#name,type,identifier,target,#city\nTestbank,bic,TESTDEFF,%s,Frankfurt\nOther,member,42,%<s\n"
+                        .formatted(second));
+        assertDoesNotThrow(() -> Directory.read(file, roster));
     }
 
     @ParameterizedTest
