@@ -98,6 +98,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -112,10 +113,12 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [another-banks-cancel](bug-another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
 - [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
 - [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive struck its own segment from its list.
+- [archives-unknown-to-a-returning-node](bug-archives-unknown-to-a-returning-node.md): A node that had missed the archives' new keys never caught up.
 - [audit-calls-restore-damaged](bug-audit-calls-restore-damaged.md): `audit` called a freshly restored folder damaged.
 - [audit-changes-backup](bug-audit-changes-backup.md): `audit` wrote to the backup that it read.
 - [audit-checkpoint](bug-audit-checkpoint.md): `audit --resume` saved a state that it could not load, and called uncertified heights sound.
 - [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` called a log sound whose newest file was damaged.
+- [backlog-limit-keeps-itself](bug-backlog-limit-keeps-itself.md): A gateway's backlog limit kept itself in force.
 - [backup-asks-only-the-writer](bug-backup-asks-only-the-writer.md): `gateway backup` failed while the listed writer was down.
 - [bad-sector-in-index](bug-bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
 - [bank-admitted-in-lost-blocks](bug-bank-admitted-in-lost-blocks.md): A ceremony overlooked a bank, or a change of key, that it had no block of.
@@ -124,6 +127,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [bare-mount-point](bug-bare-mount-point.md): A new or upgraded data folder took a bare mount point for its store.
 - [bodies-outrun-their-pace](bug-bodies-outrun-their-pace.md): Bodies that had arrived together outran their bank's pace.
 - [borrowed-spellings](bug-borrowed-spellings.md): A new bank could take over a spelling that named another.
+- [both-gateway-keys-out-of-force](bug-both-gateway-keys-out-of-force.md): With both its payment and its gateway key out of force, a bank's rotation failed.
 - [bounds-beyond-a-manifest](bug-bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
 - [branch-paid-twice-after-upgrade](bug-branch-paid-twice-after-upgrade.md): After the upgrade, a branch's new bank paid again what its head office's bank had paid.
 - [call-off-after-new-keys](bug-call-off-after-new-keys.md): A signer could not be freed by banks that had since replaced their governance keys.
@@ -131,6 +135,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cancel-half-runs-another-bank](bug-cancel-half-runs-another-bank.md): A cancel at one bank cut an `account` command short at the others.
 - [cancel-succeeds-with-gateways-held](bug-cancel-succeeds-with-gateways-held.md): `restart cancel` exited with 0 and left the gateways stopped.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
+- [ceremony-below-a-move](bug-ceremony-below-a-move.md): A ceremony from before a node's move seated it at an address where it no longer listened.
+- [ceremony-below-a-node-key](bug-ceremony-below-a-node-key.md): A ceremony from before a node's new identity key seated a node that could not connect.
 - [ceremony-ignores-data-setting](bug-ceremony-ignores-data-setting.md): The restart ceremony ignored the setting `data`.
 - [ceremony-voids-unasked](bug-ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
 - [client-sticks-to-a-401](bug-client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
@@ -160,6 +166,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [eased-fault-tests](bug-eased-fault-tests.md): Fault tests that had been eased.
 - [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
 - [epochs-strand-a-member](bug-epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
+- [export-hangs](bug-export-hangs.md): `export` waited for ever on a node that froze in the middle of it.
 - [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
 - [failed-spare-stays](bug-failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
 - [false-marks](bug-false-marks.md): One bank could stop another's pacs.008 for good, with a few empty accounts.
@@ -193,16 +200,20 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
 - [interrupted-claim](bug-interrupted-claim.md): A claim that timed out half way left a moved agent with no bank.
 - [joined-banks-name-not-marked](bug-joined-banks-name-not-marked.md): What a bank that joined had paid under 2.0.0 was paid again.
+- [known-banks-shared](bug-known-banks-shared.md): Two nodes whose identity keys shared a folder wrote one `known-banks`.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
+- [late-bank-marks-a-later-directory](bug-late-bank-marks-a-later-directory.md): A bank that could not write at its upgrade marked a later directory.
 - [late-first-answer](bug-late-first-answer.md): `replayed: false` came after the other gateway had given the outcome.
 - [late-letter-counts-a-twin](bug-late-letter-counts-a-twin.md): A late letter of a spare's former self was counted as a third gateway, for ever.
 - [late-restart-signature](bug-late-restart-signature.md): A late signature on a restart forked a ledger that had gone on.
 - [late-watcher-never-prunes](bug-late-watcher-never-prunes.md): A watcher that joined after the genesis never dropped a block.
+- [letter-case-of-banks](bug-letter-case-of-banks.md): `b01-1` named an account, and `alder-1` did not.
 - [liars-and-seats](bug-liars-and-seats.md): Liars can evict a member with bad links, and a lying standby can win a seat.
 - [linked-id](bug-linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
 - [listing-cut-short](bug-listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
 - [long-block-puts-off-transfer](bug-long-block-puts-off-transfer.md): One long block put off a starved member's next state transfer.
 - [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
+- [long-list-deposes-writer](bug-long-list-deposes-writer.md): A spare that forwarded a long list took over from a healthy writer.
 - [loser-blocks-the-rightful-bank](bug-loser-blocks-the-rightful-bank.md): A lost claim stopped an agent at its own bank.
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
 - [maintenance-times-itself](bug-maintenance-times-itself.md): The maintenance drill timed its own queue.
@@ -239,6 +250,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [pruner-never-refills](bug-pruner-never-refills.md): A node set to `prune` never fetched blocks that no archive had signed for.
 - [quiet-start-keeps-quorum-apart](bug-quiet-start-keeps-quorum-apart.md): The quiet start kept a returning quorum apart for 12 s.
 - [reads-in-an-outage](bug-reads-in-an-outage.md): What was certified could not be read without a quorum.
+- [receipt-of-abandoned-branch](bug-receipt-of-abandoned-branch.md): A receipt of an abandoned branch counts below the restart.
 - [refusals-and-signatures-deadlock](bug-refusals-and-signatures-deadlock.md): Honest signatures and refusals of one plan stop the ledger for good.
 - [refused-beside-an-unheard-twin](bug-refused-beside-an-unheard-twin.md): A writer took silence for proof that it was the bank's only gateway.
 - [refused-but-paid](bug-refused-but-paid.md): A paid id was `refused`, and a gateway that started in an outage refused nothing.
@@ -255,6 +267,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
 - [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
+- [restarts-file-missing-or-old](bug-restarts-file-missing-or-old.md): `verify` accepted a voided receipt again at a bank that had finished.
 - [resting-node-in-restart](bug-resting-node-in-restart.md): A restart could not seat a resting node.
 - [restore-holds-all-banks](bug-restore-holds-all-banks.md): A gateway process answered no bank until all were restored.
 - [restore-makes-an-archive](bug-restore-makes-an-archive.md): A restore made a pruning node an archive for good.
@@ -276,6 +289,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [settled-message-rejected-after-upgrade](bug-settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
 - [share-in-standstill](bug-share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
 - [share-of-a-starved-thread](bug-share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
+- [shifted-row](bug-shifted-row.md): A comma in a note moved another number into the amount's column.
 - [signer-behind-the-next-ballot](bug-signer-behind-the-next-ballot.md): A bank that had accepted one ballot could not sign a later one with more blocks.
 - [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
 - [signer-of-2.0.0-cannot-cancel](bug-signer-of-2.0.0-cannot-cancel.md): A bank that had signed a restart under 2.0.0 could never cancel.
@@ -287,7 +301,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [spare-marks-mount](bug-spare-marks-mount.md): A bare mount point still becomes a `folder` store.
 - [spare-misses-open-ids](bug-spare-misses-open-ids.md): A spare called an id unused that its writer was paying.
 - [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
+- [spare-not-counted](bug-spare-not-counted.md): The commands left a running spare uncounted.
 - [split-amounts](bug-split-amounts.md): An unquoted `1,250.00` was paid as 1.00, and other misread rows.
+- [stale-absence](bug-stale-absence.md): A command took a stale "no such account" as final.
 - [stale-block-index](bug-stale-block-index.md): A node served the blocks of other heights.
 - [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
 - [standby-reaches-few](bug-standby-reaches-few.md): A standby that reached too few members took a seat that worked.
@@ -301,12 +317,14 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [three-keys-create-money](bug-three-keys-create-money.md): Payment keys could create money on a ledger of release 1.0.0.
 - [time-ahead-drops-roster-file](bug-time-ahead-drops-roster-file.md): A returning node threw its `roster.json` away while ledger time was ahead.
 - [time-ahead](bug-time-ahead.md): Ledger time that was ahead locked out acts, swaps and the ceremony.
+- [title-taken-for-data](bug-title-taken-for-data.md): A title above a header was taken for data.
 - [tls-half-close](bug-tls-half-close.md): A TLS caller that closed its side lost its answers.
 - [transfer-across-a-fork](bug-transfer-across-a-fork.md): A state transfer carried a node across a fork.
 - [treasury-cancel-unlogged](bug-treasury-cancel-unlogged.md): A cancel with the treasury's token was not logged.
 - [twins-out-of-order](bug-twins-out-of-order.md): `submit` applied twins out of order after a stall.
 - [two-banks-one-bic](bug-two-banks-one-bic.md): The ledger admitted two banks with one BIC.
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
+- [two-kinds-of-slow-member](bug-two-kinds-of-slow-member.md): Two members that were slow in different ways started a storm of view changes.
 - [uetr-takes-the-registers-ids](bug-uetr-takes-the-registers-ids.md): A customer's UETR could take an id of the register of agents.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.

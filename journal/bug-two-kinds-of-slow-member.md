@@ -12,6 +12,8 @@ After the first two view changes, none of the five cases had another in 70 s.
 
 **Why it stretches nothing in vain.** With one slow member the set is the same as before. A liar that claims a slow clock gains what it would by not voting. Ledger time is stamped as before.
 
+**Wrong at first.** Every clock over half a second behind was left out, though it refuses only a leader whose own clock is fast. A model-run test of the fix had two such members beside a slow disk, and a frozen leader then cost 2 s and not 0.15. The latest time that a leader would really stamp now decides, which `PeerHealthTest` shows.
+
 **Not covered.** A liar that sends only some of its votes still passes for a voter, so beside a slow disk it can have views end. Blocks keep coming, as [the earlier entry](bug-fenced-member-starts-view-storm.md) says.
 
 **Test.** `SlowDisksTest.twoMembersThatAreSlowInDifferentWaysStartNoStorm`.

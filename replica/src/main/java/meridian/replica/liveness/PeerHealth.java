@@ -146,8 +146,7 @@ public final class PeerHealth {
     /// that it stamps. This is the slowest of those.
     private long slowestOfQuorum(int quorum, ToLongFunction<Contact> nanos, long nowNanos) {
         List<Contact> able = ableToMake(quorum, nowNanos).toList();
-        long leastOffsetMillis = reachedBy(quorum, 0, able.stream().mapToLong(contact -> contact.clockOffsetMillis))
-                - Limits.CLOCK_LEAD_MILLIS / 2;
+        long leastOffsetMillis = latestStamp(quorum, able) - Limits.CLOCK_LEAD_MILLIS;
         List<Contact> timely = able.stream()
                 .filter(contact -> contact.clockOffsetMillis >= leastOffsetMillis)
                 .toList();
@@ -162,6 +161,15 @@ public final class PeerHealth {
                 .filter(hearing -> hearing.size() >= needed)
                 .mapToLong(hearing -> slowestOfQuickest(needed, hearing, nanos))
                 .reduce(slowestOfQuickest(needed, timely, nanos), Math::max);
+    }
+
+    /// How far ahead of this node's clock a leader may stamp: by its own clock, but little beyond the quorum's.
+    private static long latestStamp(int quorum, List<Contact> able) {
+        long[] offsets =
+                able.stream().mapToLong(contact -> contact.clockOffsetMillis).toArray();
+        return Math.min(
+                reachedBy(1, 0, LongStream.of(offsets)),
+                reachedBy(quorum, 0, LongStream.of(offsets)) + Limits.CLOCK_LEAD_MILLIS / 2);
     }
 
     private boolean isCutFrom(Peer.Node leader, Contact contact) {

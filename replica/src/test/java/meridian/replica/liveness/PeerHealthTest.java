@@ -45,6 +45,24 @@ class PeerHealthTest {
     }
 
     @Test
+    void aClockThatIsBehindCountsWhileItCanVoteForWhatTheFastestLeaderWouldStamp() {
+        beat(2, -700);
+        beat(3, -700);
+        beat(4, 0);
+        health.heard(peers.getLast(), new Heartbeat(1, 1, false, 0, 1, 1, -1000), NOW, 0);
+        assertEquals(20 * MILLI, health.quorumRoundTripNanos(5, NOW));
+
+        beat(0, 400);
+        assertEquals(2000 * MILLI, health.quorumRoundTripNanos(5, NOW));
+    }
+
+    /// Often enough to outweigh the round trip that the member first claimed.
+    private void beat(int member, long clockMillis) {
+        for (int i = 0; i < 3; i++)
+            health.heard(peers.get(member), new Heartbeat(1, 1, false, 0, 1, NOW - 20 * MILLI, clockMillis), NOW, 0);
+    }
+
+    @Test
     void aJumpOfItsOwnClockDoesNotTakeTheOthersAlong() {
         assertEquals(10, health.timeReachedBy(5, 86_400_000, NOW + 10 * MILLI));
     }
