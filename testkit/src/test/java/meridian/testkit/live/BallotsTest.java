@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.consortium.OwnNodes;
 import meridian.protocol.committee.Member;
+import meridian.protocol.json.Json;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,8 +34,11 @@ class BallotsTest extends CeremonySandbox {
     }
 
     @BeforeEach
-    void loseTwoVolumes() throws IOException {
+    void loseTwoVolumes() throws Exception {
         found(4);
+        run("down " + String.join(" ", LOST));
+        // Either survivor plans in some test, and one that is behind must first catch up.
+        eventually("the survivors are level", () -> heightOf("core-1") == heightOf("core-2"));
         run("down");
         for (String node : LOST) Files.move(dataOf(node), root.resolve(node));
     }
@@ -175,6 +181,14 @@ class BallotsTest extends CeremonySandbox {
         run("restart finish " + second + as("B01"));
         run("restart finish " + second + as("B02"));
         awaitPayment();
+    }
+
+    private long heightOf(String node) throws IOException, InterruptedException {
+        var entry = cluster().node(node);
+        try (var http = new ClusterHttp(cluster())) {
+            byte[] status = http.exchange(entry, ClusterHttp.request(entry, "/v1/status", Duration.ofSeconds(30)));
+            return Json.integer(Json.parse(status), "height");
+        }
     }
 
     private void swapVolume(String node) throws IOException {
