@@ -22,7 +22,7 @@ the writer has never learnt of a twin. With more, a resend is new only if that m
 which `ProvenRefusalsTest` shows as a known failure. Leaving the setting out rules that out too.
 
 With the setting left out, a writer asks only as many spares as it has heard from at once. So it can still call an outcome new that a spare has shown which it never heard from, or which
-another has replaced in that count.
+another has replaced in that count. `FirstAnswersTest.norIsItIfTheSettingsLeaveTheNumberOfGatewaysOut` shows the first as a known failure.
 
 **Not built.** A false `"gateways": 1` does have a cure in all but one case, which a model-run test of the fix pointed out. A gateway that says 1 could mark its opening as sole on the ledger, and a gateway that does not say 1 would
 follow such an opening only once that writer has answered its letter, or on `takeover`. Only two copies that both say 1 would be left. It changes the opening's format, and costs automatic failover to a twin that the writer never met.

@@ -72,6 +72,15 @@ public final class SimBank {
         return addSpare(count);
     }
 
+    /// Starts a spare of a bank whose settings all leave the number out, as after an upgrade.
+    public SimGateway addSpareWithNoNumberStated() {
+        for (SimGateway each : gateways) {
+            each.stateGateways(0);
+            each.restart();
+        }
+        return addSpare(0);
+    }
+
     /// Starts one that no settings count, such as a program that uses the SDK.
     public SimGateway addUnannouncedSpare() {
         return addSpare(0);

@@ -16,6 +16,7 @@ import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.vote.Commit;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Placement;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
@@ -73,7 +74,17 @@ class FirstAnswersTest {
 
     @Test
     void nothingIsNewAtAWriterThatHasNeverHeardFromItsSpare() {
-        SimGateway silent = cutOffFromTheWriter(bank.addSpare());
+        requireReplayAtAWipedWriter(bank.addSpare());
+    }
+
+    @Test
+    @KnownBug("was called new after a lookup")
+    void norIsItIfTheSettingsLeaveTheNumberOfGatewaysOut() {
+        requireReplayAtAWipedWriter(bank.addSpareWithNoNumberStated());
+    }
+
+    private void requireReplayAtAWipedWriter(SimGateway spare) {
+        SimGateway silent = cutOffFromTheWriter(spare);
         writer.wipe();
         writer.start();
         consortium.runFor(ofSeconds(5));
