@@ -100,6 +100,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -153,6 +154,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
+- [cut-fetch-called-damage](bug-cut-fetch-called-damage.md): A power loss during a state transfer was reported as damage.
 - [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
 - [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
 - [deaf-member](bug-deaf-member.md): A member that heard nothing kept getting turns.

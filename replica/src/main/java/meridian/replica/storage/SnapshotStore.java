@@ -1,5 +1,6 @@
 package meridian.replica.storage;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.time.Duration;
@@ -180,7 +181,9 @@ public final class SnapshotStore {
     }
 
     private void dropDamaged(String name, MalformedException cause) {
-        LOG.log(WARNING, "dropping the damaged snapshot {0}: {1}", name, cause.getMessage());
+        // A draft is not synced until it is whole, so a power loss may leave any part of it.
+        if (name.equals(Draft.FETCHED.fileName)) LOG.log(INFO, "the state transfer that was cut short begins anew");
+        else LOG.log(WARNING, "dropping the damaged snapshot {0}: {1}", name, cause.getMessage());
         folder().delete(name);
     }
 

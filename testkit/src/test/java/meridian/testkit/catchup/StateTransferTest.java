@@ -13,8 +13,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.FollowMessage.Blocks;
@@ -26,6 +29,7 @@ import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.replica.follower.Follower;
 import meridian.replica.port.Disk;
+import meridian.replica.storage.SnapshotStore;
 import meridian.testkit.adversary.Trickler;
 import meridian.testkit.adversary.WrongData;
 import meridian.testkit.simulation.Consortium;
@@ -88,6 +92,25 @@ class StateTransferTest {
                         .map(sent -> ((WantChunk) sent.message()).index() % 2)
                         .distinct()
                         .toList());
+    }
+
+    @Test
+    void aFetchThatNeverReachedTheDiskIsNotReportedAsDamage() {
+        Consortium consortium = busy(plan(14).standbys(1));
+        SimNode empty = emptied(consortium, "standby-1");
+        empty.disk().disk().folder(SnapshotStore.FOLDER).open("fetching").close();
+        withholdBlocks(consortium, empty);
+        var levels = new ArrayList<Level>();
+        Thread simulator = Thread.currentThread();
+        Logger log = Logger.getLogger(SnapshotStore.class.getName());
+        log.setFilter(record -> Thread.currentThread() != simulator || levels.add(record.getLevel()));
+        try {
+            empty.start();
+            awaitTransferred(consortium, empty);
+        } finally {
+            log.setFilter(null);
+        }
+        assertEquals(List.of(Level.INFO), levels);
     }
 
     @Test
