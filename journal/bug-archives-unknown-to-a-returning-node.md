@@ -15,6 +15,7 @@ The stall is now `awaiting_archive`.
 of it as they stay out of `roster.json`. It ends when the node passes it or finds a fork. One that is not the ledger's takes a quorum's signatures.
 
 **Test.** `LineageTest.alsoIfThatPeerJoinedWhileItWasAwayOrWaited`, and the tests of an unproved state in `PinningTest`. On real processes, the script that
-showed the rotations now passes: both nodes were current 16 s after their start. Moves and additions were not run there.
+showed the rotations now passes: both nodes were current 16 s after their start. With a second rotation after the newest snapshot, they said `awaiting_archive`
+and were current after 74 s. Moves and additions were not run there.
 
 **Cost.** A waiting node fetches one manifest for each new snapshot. If the archives changed after the newest snapshot, it waits for the next.

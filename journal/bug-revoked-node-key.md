@@ -20,4 +20,4 @@
 - A fetched snapshot was on offer before its roster counted, also after a crash in between. The roster is now kept first.
 
 So whatever a node serves, the keys that it accepts are at least as new. `PinningTest` has both cases, and `SnapshotSupplyTest.nodesThatDoNotKnowWhoMayReadServeNothing` failed without the refusal.
-No test dials a starting process with a revoked key. The cost is that the first start after an upgrade is not quiet.
+`UnknownPeersTest` asks a whole node over its sockets. No test dials a starting process with a revoked key. The cost is that the first start after an upgrade is not quiet.
