@@ -8,7 +8,7 @@
 clock is behind refuses the leader's time. No real quorum was that quick, so only the doubling after failed views let blocks through, and it wore off.
 
 **Fix.** One set of members counts for all three. Those whose clocks would refuse the time that leaders stamp are left out, this node included. The rest are ranked by a round trip plus two syncs.
-After the first two view changes, none of the five cases had another in 70 s.
+After the first two view changes, none of the five cases had another in 70 s. On real processes, four such pairs gave 0 to 3 view changes in their first 25 s, one run each, where they had given 9 to 14.
 
 **Why it stretches nothing in vain.** With one slow member the set is the same as before. A liar that claims a slow clock gains what it would by not voting. Ledger time is stamped as before.
 

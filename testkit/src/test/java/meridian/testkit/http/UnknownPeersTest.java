@@ -27,7 +27,8 @@ class UnknownPeersTest {
     void aNodeWithNoStateServesBlocksOnlyIfItHasKeptItsRoster(boolean hasKeptIt, @TempDir Path dir) throws Exception {
         try (var ledger = new SmallLedger(dir)) {
             ledger.awaitServing(ASKED.name());
-            for (String node : List.of(SmallLedger.WATCHER, "core-4", "core-3", "core-2", ASKED.name())) ledger.stop(node);
+            for (String node : List.of(SmallLedger.WATCHER, "core-4", "core-3", "core-2", ASKED.name()))
+                ledger.stop(node);
             Files.delete(dir.resolve("opening"));
             if (!hasKeptIt) Files.delete(dir.resolve(ASKED.name()).resolve("pinned"));
             ledger.start(ASKED.name());
@@ -48,7 +49,8 @@ class UnknownPeersTest {
                         SmallLedger.WATCHER,
                         KeyFile.read(dir.resolve(SmallLedger.WATCHER + ".key")),
                         roster,
-                        Addresses.resolve(roster.requireNode(SmallLedger.WATCHER).address()))) {
+                        Addresses.resolve(
+                                roster.requireNode(SmallLedger.WATCHER).address()))) {
             watcher.start((_, message) -> {
                 if (message instanceof FollowMessage.Offer) offers.incrementAndGet();
                 if (message instanceof FollowMessage.Blocks || message instanceof FollowMessage.NoBlocks)
