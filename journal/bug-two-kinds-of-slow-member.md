@@ -14,6 +14,6 @@ After the first two view changes, none of the five cases had another in 70 s. On
 
 **Wrong at first.** Every clock over half a second behind was left out, though it refuses only a leader whose own clock is fast. A model-run test of the fix had two such members beside a slow disk, and a frozen leader then cost 2 s and not 0.15. The latest time that a leader would really stamp now decides, which `PeerHealthTest` shows.
 
-**Not covered.** A liar that sends only some of its votes still passes for a voter, so beside a slow disk it can have views end. Blocks keep coming, as [the earlier entry](bug-fenced-member-starts-view-storm.md) says.
+**Not covered.** A liar that sends only some of its votes still passes for a voter, so beside a slow disk it can have views end. Blocks keep coming, as [the earlier entry](bug-fenced-member-starts-view-storm.md) says. `SlowDisksTest.norDoesALiarThatSendsOnlySomeOfItsVotes` is the known failure.
 
 **Test.** `SlowDisksTest.twoMembersThatAreSlowInDifferentWaysStartNoStorm`.

@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.seat.OrderingSettings;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -112,6 +114,21 @@ class SlowDisksTest {
         SimNode far = members.get(3);
         consortium.network().delay(sent -> sent.isFrom(far), ofMillis(delayMillis));
         consortium.runFor(ofSeconds(10));
+        assertCalmFor20Seconds(consortium);
+    }
+
+    @Test
+    @KnownBug("views have ended")
+    void norDoesALiarThatSendsOnlySomeOfItsVotes() {
+        Consortium consortium = busyWith(4, 0);
+        consortium.members().get(1).disk().steadySyncs(ofMillis(500));
+        SimNode liar = consortium.members().getLast();
+        consortium
+                .network()
+                .drop(sent -> sent.isFrom(liar)
+                        && sent.message() instanceof ConsensusMessage.Voted(var vote)
+                        && vote.statement().kind() == Vote.Kind.FINALIZE);
+        consortium.runFor(ofSeconds(20));
         assertCalmFor20Seconds(consortium);
     }
 
