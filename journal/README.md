@@ -101,6 +101,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -164,6 +165,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
 - [directory-read-unasked](bug-directory-read-unasked.md): A start could read the directory again after a reload.
 - [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
+- [dry-run-of-an-open-group](bug-dry-run-of-an-open-group.md): `submit --dry-run` crashed on a file whose last row is linked.
 - [dry-run-repeats](bug-dry-run-repeats.md): A dry run called a repeated row valid.
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
 - [eased-fault-tests](bug-eased-fault-tests.md): Fault tests that had been eased.

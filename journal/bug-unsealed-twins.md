@@ -31,3 +31,5 @@ again, which is how a twin comes to move. Both were weighed by argument, and not
 the same amount between the same accounts under other identifiers, as a standing order does. They differ in one stored id, which is a hash of the identifiers and k. T must be held in the first and paid in the second. Short of
 inverting SHA-256, the only way to learn that a stored id has these identifiers is to try each k. So a complete cure hashes a million places for every such T, and an index of 1.0.0's amounts can spare that only to
 transactions that repeat none of them. A model-run review measured those hashes at 0.16 to 0.30 s on one core, and noted that a bank with no derived id from 1.0.0 would need none. Any smaller bound leaves this test with a larger k. The message that was paid twice is always an altered one: a whole resend has its twins in their places, and no id pays twice.
+
+The cure by a scan of the index was not built. At a bank that has such an id, every new transaction with no UETR would cost a million hashes, and a message of a thousand would outlast its timeout.

@@ -30,7 +30,7 @@ final class RepeatedIds {
     Answer objectionTo(int row) {
         if (row == groupEnd) {
             do groupEnd++;
-            while (file.isLinked(groupEnd - 1));
+            while (groupEnd < file.size() && file.isLinked(groupEnd - 1));
             judgeGroupFrom(row);
         }
         return isRepeated.get(row) ? Answer.uncertified(Status.CONFLICT, Reasons.ID_REUSED) : ofGroup;

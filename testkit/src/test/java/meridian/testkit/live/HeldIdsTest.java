@@ -151,6 +151,9 @@ class HeldIdsTest extends LiveMessages {
         Path file = Files.writeString(dir.resolve("groups.csv"), rows);
         assertEquals(List.of("invalid", "invalid", "valid", "conflict", "conflict", "valid"), rehearsalOf(file));
         cluster.run("submit", file).failedWith("2 applied");
+
+        String unfinished = "id,from,to,amount,linked\n" + randomUUID() + ",B01-5,B02-5,1,true\n";
+        assertEquals(List.of("invalid"), rehearsalOf(Files.writeString(dir.resolve("open.csv"), unfinished)));
     }
 
     private List<String> rehearsalOf(Path file) throws Exception {
