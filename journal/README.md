@@ -102,6 +102,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -154,6 +155,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [commands-stay-at-a-cut-off-gateway](bug-commands-stay-at-a-cut-off-gateway.md): `submit` and `account` stayed at a cut-off gateway while the spare was well.
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
+- [copied-note-takes-a-later-directory](bug-copied-note-takes-a-later-directory.md): A spare adds a later directory to its copy of `upgraded`.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
 - [cut-fetch-called-damage](bug-cut-fetch-called-damage.md): A power loss during a state transfer was reported as damage.
 - [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
@@ -165,6 +167,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
 - [directory-read-unasked](bug-directory-read-unasked.md): A start could read the directory again after a reload.
 - [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
+- [dry-run-false-conflict](bug-dry-run-false-conflict.md): `submit --dry-run` calls a pacs.008 a conflict that the run pays.
 - [dry-run-of-an-open-group](bug-dry-run-of-an-open-group.md): `submit --dry-run` crashed on a file whose last row is linked.
 - [dry-run-repeats](bug-dry-run-repeats.md): A dry run called a repeated row valid.
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
@@ -204,6 +207,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [inherited-time](bug-inherited-time.md): Clocks decided whether a view could keep its base.
 - [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
 - [interrupted-claim](bug-interrupted-claim.md): A claim that timed out half way left a moved agent with no bank.
+- [joined-bank-does-not-wait](bug-joined-bank-does-not-wait.md): A bank that joins after the upgrade pays a late bank's pacs.008 again.
 - [joined-banks-name-not-marked](bug-joined-banks-name-not-marked.md): What a bank that joined had paid under 2.0.0 was paid again.
 - [known-banks-shared](bug-known-banks-shared.md): Two nodes whose identity keys shared a folder wrote one `known-banks`.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.
@@ -248,6 +252,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
 - [overload-seed-drains-late](bug-overload-seed-drains-late.md): An overload's backlog drained a second too late.
 - [pending-message-after-move](bug-pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
+- [plan-chosen-over-refused-seats](bug-plan-chosen-over-refused-seats.md): A restart is chosen over the refusals of the banks that it seats.
 - [pledge-of-unseen-blocks](bug-pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
 - [port-of-a-stopped-node](bug-port-of-a-stopped-node.md): `bank move` and `add-spare` gave away the port of a stopped node.
 - [preloaded-provider](bug-preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
@@ -272,6 +277,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
 - [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
+- [reserved-id-speaks-for-the-bank](bug-reserved-id-speaks-for-the-bank.md): A caller can use the id of a claim's victory.
 - [restarts-file-missing-or-old](bug-restarts-file-missing-or-old.md): `verify` accepted a voided receipt again at a bank that had finished.
 - [resting-node-in-restart](bug-resting-node-in-restart.md): A restart could not seat a resting node.
 - [restore-holds-all-banks](bug-restore-holds-all-banks.md): A gateway process answered no bank until all were restored.
