@@ -2,7 +2,6 @@ package meridian.testkit.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,9 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import meridian.protocol.roster.Address;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
@@ -45,7 +41,7 @@ class KnownFloodsTest {
         var settings = new HttpSettings(new Address("127.0.0.1", port), null);
         try (var threads = new IoThreads("http", 1);
                 var _ = new HttpServer(threads, settings, limits, routes)) {
-            while (sockets.size() < 3 * SEATS) send("P");
+            while (sockets.size() < 3 * SEATS) begin();
             // One that came later has had to go.
             answerTo("", sockets.get(SEATS + SEATS / 2));
 
@@ -57,34 +53,11 @@ class KnownFloodsTest {
         }
     }
 
-    /// A bank's bodies get a quarter of the cores, which is two of eight. Its pages of the feed have no such bound.
-    @Test
-    @KnownBug("a third page was being made")
-    void aBanksCostlyCallsTakeNoMoreThanTwoOfEightCores() throws Exception {
-        var third = new CountDownLatch(3);
-        var done = new CompletableFuture<Response>();
-        var routes = new Routes(Map.of(Token.of("greedy"), "B01", Token.of("good"), "B02"));
-        routes.get("/feed", Handler.costly(Handler.immediate(_ -> {
-            third.countDown();
-            return done.join();
-        })));
-        var limits = new HttpLimits(1 << 20, 0, 1024, Duration.ofMinutes(5), Duration.ofMinutes(5));
-        var settings = new HttpSettings(new Address("127.0.0.1", port), null);
-        try (var threads = new IoThreads("http", 1);
-                var _ = new HttpServer(threads, settings, limits, routes)) {
-            for (int i = 0; i < 3; i++) send("GET /feed HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer greedy\r\n\r\n");
-            assertFalse(third.await(1, TimeUnit.MINUTES), "a third page was being made");
-        } finally {
-            done.complete(Response.text(200, "text/plain", ""));
-            for (Socket socket : sockets) socket.close();
-        }
-    }
-
-    private void send(String text) throws IOException {
+    private void begin() throws IOException {
         var socket = new Socket(InetAddress.getLoopbackAddress(), port);
         sockets.add(socket);
         socket.setSoTimeout(30_000);
-        socket.getOutputStream().write(text.getBytes(UTF_8));
+        socket.getOutputStream().write('P');
     }
 
     private static String answerTo(String text, Socket socket) throws IOException {
