@@ -10,4 +10,4 @@
 
 **Test.** `DirectoryTest.anAgentsRowAboveTheHeaderIsNoTitle` and `CsvInputTest`.
 
-**Cost.** A directory's title cannot have three cells with just `BIC` or `member` in the column `type`.
+**Cost.** At first [a title that began with `BIC`](bug-directory-title-refused.md) was refused too.

@@ -11,8 +11,7 @@ comma and it left out its last cell, so it had as many cells as the header.
 further cells, and every needed column still holds an id, account or amount as it should. `--total` rules out the readings with another amount, and no others.
 
 **What no reader can find.** In a file whose rows are all whole, the shifted row is byte for byte a right one: `Invoices 12,13,75.50` is also 13 with a last cell of 75.50. Such a file is
-read as CSV defines it, as 2.0.0 did, and only a total shows the mistake. Nor can a reader find a note that spills into an optional column: under `#note,linked`, `Invoices 12,1` is just how a right row
-sets `linked`, in a file with short rows too. A directory is not checked at all, since the shape of its cells says too little and a refusal stops the gateway.
+read as CSV defines it, as 2.0.0 did, and only a total shows the mistake. [A later fix](bug-note-read-as-deadline.md) added two more signs, and the optional columns. A directory is not checked at all, since the shape of its cells says too little and a refusal stops the gateway.
 
 **Test.** `TransferCsvTest.aRowThatASeparatorInItsTextMayHaveShiftedIsRefusedIfOthersLeaveCellsOut` and `aFileWhoseRowsAreAllWholeIsReadAsItStands`, and `DirectoryTest.notesMayStandOnBothSidesOfTheColumns`.
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferCsvTest {
     private static final UUID ID = new UUID(1, 2);
@@ -124,6 +126,71 @@ class TransferCsvTest {
             } else {
                 assertDoesNotThrow(beside);
             }
+        }
+    }
+
+    /// The header goes on from `id,from,to`. A row is refused `always`, `never`, or only beside a `short` one.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        amount,#note,deadline_ms       | 5.00,Invoices 12,13                  | always
+        amount,#note,deadline_ms,#a    | 5.00,May,2027,1799340000000          | always
+        amount,#a,#b,deadline_ms       | 5.00,Rent,"Smith, J",13              | always
+        amount,#note,reference         | 5.00,Lunch, cafe                     | always
+        amount,#note,linked            | 5.00,Flat 12, 1                      | always
+        amount,#note,currency          | 5.00,Acme, Ltd                       | always
+        #note,amount,#checked          | Invoices 12, 13,75.50                | always
+        #note,amount,#a,#b             | Invoices 12, 13, 14,75.50            | always
+        #note,amount,deadline_ms       | Paid 12.50,13.75,7550                | always
+        amount,#note,reference         | 5.00,Invoices 12,13                  | short
+        amount,#note,linked            | 5.00,Flat 12,1                       | short
+        amount,#note,deadline_ms       | 5.00,Rent,1799340000000              | never
+        amount,#note,deadline_ms       | 5.00,Rent, 1 799 340 000 000         | never
+        amount,#note,deadline_ms       | 5.00,"Invoices 12,13",14             | never
+        amount,#note,reference         | 5.00,"Rent", 13                      | never
+        #note,amount,#fee              | "Rent", 75.50,0.25                   | never
+        amount,#note,deadline_ms       | 5.00,,13                             | never
+        amount,#note,deadline_ms       | 5.00,Rent,                           | never
+        amount,#note,reference         | 5.00,Rent,00112233445566778899aabb   | never
+        amount,#note,linked            | 5.00,Rent,TRUE                       | never
+        amount,#note,linked            | 5.00,Rent,0                          | never
+        amount,#note,currency          | 5.00,Rent,Eur                        | never
+        amount,reference,linked        | 5.00,beef,1                          | never
+        amount,#note,currency,linked   | 5.00,Rent,EUR,1                      | never
+        #note,amount,reference         | Rent,5.00,beef                       | never
+        """)
+    void theEndOfANoteIsNotTakenForATerm(String columns, String cells, String refused) throws IOException {
+        String whole = "id,from,to," + columns + "\nID,A,B," + cells + "\n";
+        String shortRow = columns.startsWith("#") ? "ID,A,B,,1.00\n" : "ID,A,B,1.00\n";
+
+        assertEquals(refused.equals("always"), isRefusedAsShifted(whole));
+        assertEquals(!refused.equals("never"), isRefusedAsShifted(whole + shortRow));
+    }
+
+    @Test
+    void spacesAfterEverySeparatorOrAroundAnAmountAreNoSignOfANote() throws IOException {
+        String header = "id,from,to,#note,amount,#fee\n";
+        assertFalse(isRefusedAsShifted(header + "ID, A, B, Rent, 75.50, 0.25\n"));
+        assertFalse(isRefusedAsShifted(header + "ID,A,B,Rent, 75.50 ,0.25\n"));
+        assertFalse(isRefusedAsShifted(header + "ID,A,B,Rent, 75.50, 0.25\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void quotesAndSpacesAreSeenFarIntoAFile(String lineEnd) {
+        String sound = "ID,A,B, \"\uD83D\uDE00 \"\"a\"\",\nb\" ,\"Rent\", 75.50,0.25\n\nID,A,B,5\" nails,,1.00,2.00\n";
+        String text = "id,from,to,#a,#b,amount,#fee\n" + sound.repeat(3000) + "ID,A,B,,Invoices 12, 13,75.50\n";
+
+        var refusal = assertThrows(MalformedException.class, () -> readWithNames(text.replace("\n", lineEnd), false));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("row 9002: its amount"), refusal::getMessage);
+    }
+
+    private static boolean isRefusedAsShifted(String text) throws IOException {
+        try {
+            readWithNames(text, false);
+            return false;
+        } catch (MalformedException refusal) {
+            assertTrue(String.valueOf(refusal.getMessage()).contains("row 2: its"), refusal::getMessage);
+            return true;
         }
     }
 

@@ -2,18 +2,19 @@ package meridian.gateway.csv;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// The columns of one kind of table, in lower case.
 ///
 /// @param required those that the header must have
-/// @param kinds words, in lower case, by which a row that names no account is known for data
+/// @param rowWithNoAccount knows such a row from a title by its cells, the needed ones first; null if all rows have one
 /// @param onUnread hears why a filled column is not read; null if that refuses the file
 public record Columns(
         List<String> required,
         List<String> optional,
-        List<String> kinds,
+        @Nullable Predicate<List<String>> rowWithNoAccount,
         @Nullable Sum sum,
         @Nullable Consumer<String> onUnread) {
     /// A column of amounts, which a last row named `Total` may add up. It is vouched for if the caller knows what the
@@ -25,23 +26,23 @@ public record Columns(
     }
 
     public static Columns needing(String... required) {
-        return new Columns(List.of(required), List.of(), List.of(), null, null);
+        return new Columns(List.of(required), List.of(), null, null, null);
     }
 
     public Columns allowing(String... others) {
-        return new Columns(required, List.of(others), kinds, sum, onUnread);
+        return new Columns(required, List.of(others), rowWithNoAccount, sum, onUnread);
     }
 
-    public Columns withRowsOfKinds(String... words) {
-        return new Columns(required, optional, List.of(words), sum, onUnread);
+    public Columns withRowsWithNoAccount(Predicate<List<String>> isRow) {
+        return new Columns(required, optional, isRow, sum, onUnread);
     }
 
     public Columns summing(String column, ToLongFunction<String> minorUnits, boolean isVouchedFor) {
-        return new Columns(required, optional, kinds, new Sum(column, minorUnits, isVouchedFor), onUnread);
+        return new Columns(required, optional, rowWithNoAccount, new Sum(column, minorUnits, isVouchedFor), onUnread);
     }
 
     public Columns warningOfOthers(Consumer<String> warning) {
-        return new Columns(required, optional, kinds, sum, warning);
+        return new Columns(required, optional, rowWithNoAccount, sum, warning);
     }
 
     boolean has(String name) {

@@ -106,13 +106,15 @@ public final class CsvInput {
         var last = new LastRow(header, summed);
         var points = new Points(header.isCommaSeparated());
         var splits = new SplitAmounts(header, columns);
-        var shifted = new ShiftedCells(header, columns);
+        var openings = new Openings(lines, header);
+        var shifted = new ShiftedCells(header, columns, openings);
         boolean hasThreeDecimals = summed != null && summed.decimals() == 3;
         boolean endsInData = false;
-        try (CSVParser parser = CSVParser.parse(lines, header.format())) {
+        try (CSVParser parser = CSVParser.parse(openings, header.format())) {
             Iterator<CSVRecord> records = parser.iterator();
             while (advance(records)) {
                 CSVRecord cells = records.next();
+                openings.forgetBefore(cells);
                 endsInData = false;
                 if (isEmptyFrom(cells, 0) || header.isRepeatedBy(cells)) continue;
                 requireAligned(cells, header);

@@ -1,9 +1,15 @@
 package meridian.gateway.csv;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.BitSet;
+import java.util.Currency;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import meridian.gateway.csv.Openings.Opening;
 import meridian.protocol.wire.MalformedException;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +17,26 @@ import org.jspecify.annotations.Nullable;
 /// Finds a row whose text has an unquoted separator, and which leaves out as many cells at its end. Its count of cells
 /// is right, and under `#note,amount,#checked` the cells `Invoices 12,13,75.50` would pay 13.
 ///
-/// A file whose rows are all whole is read as it stands. Where some row leaves cells out, none may have a second
-/// reading: with longer texts, and an id, account or amount in each needed column. A control total rules out only the
-/// readings of another amount.
+/// Many right rows have such a second reading, with longer texts and an id, account or amount in each needed column.
+/// So it counts only with a sign: some row leaves cells out, a space follows the separator as in a sentence, or the
+/// deadline is no time of ours. A control total rules out only the readings of another amount.
 final class ShiftedCells {
+    private static final String ADVICE = "put the text in quotation marks";
+    private static final String DEADLINE = "deadline_ms";
     private static final Pattern TIME_MS = Pattern.compile("[0-9]{13}");
+
+    /// For each optional column, the values that no text ends in, or that mean the same as an empty cell.
+    private static final Map<String, Pattern> CLEAR_TERMS = Map.of(
+            DEADLINE,
+            Pattern.compile("([^0-9]*[0-9]){13}.*"),
+            "reference",
+            Pattern.compile("\\p{XDigit}{16,}"),
+            "linked",
+            Pattern.compile("true|false|no|0", Pattern.CASE_INSENSITIVE),
+            "currency",
+            Pattern.compile(Currency.availableCurrencies()
+                    .map(Currency::getCurrencyCode)
+                    .collect(joining("|", "[A-Z]{3}|(?i:", ")"))));
 
     /// Ids, accounts, numbers, and all else.
     private static final List<Pattern> SHAPES = List.of(
@@ -24,7 +45,7 @@ final class ShiftedCells {
             Pattern.compile("[0-9]+([.,][0-9]+)?"));
 
     private final List<String> names;
-    private final String separator;
+    private final Openings openings;
     private final Columns columns;
     private final int firstText;
     private final int lastNeeded;
@@ -33,11 +54,11 @@ final class ShiftedCells {
     private boolean hasShortRow;
     private @Nullable MalformedException doubt;
 
-    ShiftedCells(Header header, Columns columns) {
+    ShiftedCells(Header header, Columns columns, Openings openings) {
         this.columns = columns;
         names = header.names();
         width = header.namedWidth();
-        separator = header.format().getDelimiterString();
+        this.openings = openings;
         lastNeeded = columns.required().stream().mapToInt(names::indexOf).max().orElseThrow();
         firstText =
                 IntStream.range(0, lastNeeded).filter(this::isText).findFirst().orElse(-1);
@@ -49,9 +70,44 @@ final class ShiftedCells {
 
     void see(CsvInput.Row row, CSVRecord cells) {
         hasShortRow |= cells.size() < width;
-        int mostShift = cells.size() - 1 - lastNeeded;
         // The shape of a directory's cell does not show whether it could stand in another column.
-        if (doubt != null || firstText < 0 || mostShift <= 0 || !columns.kinds().isEmpty()) return;
+        if (columns.rowWithNoAccount() != null) return;
+        seeNeeded(row, cells);
+        for (int column = lastNeeded + 2; column < Math.min(width, cells.size()); column++) seeTerm(row, cells, column);
+    }
+
+    /// Behind the last needed column a shift moves nothing that would show it, so the cell must speak for itself.
+    private void seeTerm(CsvInput.Row row, CSVRecord cells, int column) {
+        String name = names.get(column);
+        Pattern clear = CLEAR_TERMS.get(name);
+        if (clear == null || !columns.has(name) || !followsOpenNote(cells, column)) return;
+        String cell = Cells.trim(cells.get(column));
+        if (cell.isEmpty() || clear.matcher(cell).matches()) return;
+        suspect(
+                name.equals(DEADLINE) || readsAsSentence(cells, column),
+                () -> row.failure("its %s %s could be the end of the text before it; %s"
+                        .formatted(
+                                name,
+                                Cells.quote(cell),
+                                name.equals(DEADLINE)
+                                        ? "write a time in milliseconds since 1970, or " + ADVICE
+                                        : ADVICE)));
+    }
+
+    private boolean followsOpenNote(CSVRecord cells, int column) {
+        for (int note = column - 1; !columns.has(names.get(note)); note--) {
+            if (mayGoOn(cells, note)) return true;
+        }
+        return false;
+    }
+
+    private boolean mayGoOn(CSVRecord cells, int column) {
+        return !Cells.trim(cells.get(column)).isEmpty() && openings.of(cells, column) != Opening.QUOTE;
+    }
+
+    private void seeNeeded(CsvInput.Row row, CSVRecord cells) {
+        int mostShift = cells.size() - 1 - lastNeeded;
+        if (firstText < 0 || mostShift <= 0) return;
         // By how many cells the columns so far can have been pushed along.
         var shifts = new BitSet();
         int suspect = firstText;
@@ -59,8 +115,7 @@ final class ShiftedCells {
             String cell = Cells.trim(cells.get(column));
             if (isText(column)) {
                 if (shifts.isEmpty()) suspect = column;
-                // A text that holds the separator was quoted.
-                int least = cell.isEmpty() || cell.contains(separator) ? shifts.nextSetBit(0) : 1;
+                int least = mayGoOn(cells, column) ? 1 : shifts.nextSetBit(0);
                 if (least > 0) shifts.set(least, mostShift + 1);
                 continue;
             }
@@ -70,13 +125,32 @@ final class ShiftedCells {
         }
         if (shifts.isEmpty()) return;
         String last = names.get(lastNeeded);
-        doubt = row.failure(
-                "its %s could be %s or, if the text %s goes on in the next cell, %s; give every row all its cells"
+        int text = suspect;
+        int other = lastNeeded + shifts.nextSetBit(0);
+        suspect(
+                IntStream.rangeClosed(firstText + 1, lastNeeded)
+                                .anyMatch(column -> isText(column - 1) && readsAsSentence(cells, column))
+                        && shifts.stream().anyMatch(shift -> openings.of(cells, lastNeeded + shift) == Opening.BARE),
+                () -> row.failure("its %s could be %s or, if the text %s goes on in the next cell, %s; %s"
                         .formatted(
                                 last,
                                 Cells.quote(cells.get(lastNeeded)),
-                                Cells.quote(cells.get(suspect)),
-                                Cells.quote(cells.get(lastNeeded + shifts.nextSetBit(0)))));
+                                Cells.quote(cells.get(text)),
+                                Cells.quote(cells.get(other)),
+                                ADVICE)));
+    }
+
+    /// A file that has a space after every separator shows nothing by it.
+    private boolean readsAsSentence(CSVRecord cells, int column) {
+        return openings.of(cells, column) == Opening.SPACE
+                && IntStream.range(1, cells.size())
+                        .anyMatch(i -> !cells.get(i).isEmpty() && openings.of(cells, i) == Opening.BARE);
+    }
+
+    private void suspect(boolean hasSign, Supplier<MalformedException> refusal) {
+        if (hasSign) throw refusal.get();
+        if (doubt == null)
+            doubt = new MalformedException(refusal.get().getMessage() + ", or give every row all its cells");
     }
 
     void requireClear() {
@@ -93,7 +167,7 @@ final class ShiftedCells {
         if (sum != null && sum.column().equals(names.get(column))) {
             if (other.equals(cell)) return !shiftsOnlyOne;
             if (sum.isVouchedFor()) return false;
-            boolean isDeadline = names.indexOf("deadline_ms") == otherColumn
+            boolean isDeadline = names.indexOf(DEADLINE) == otherColumn
                     && TIME_MS.matcher(other).matches();
             return !isDeadline && isAmount(other, sum);
         }

@@ -2,8 +2,8 @@ package meridian.gateway.csv;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -34,13 +34,19 @@ final class Title {
                 .findFirst();
     }
 
-    /// A row of any table names an account, or else has its kind in the first needed column.
     private boolean isData(List<String> cells, Header header) {
         if (cells.stream().filter(cell -> !cell.isEmpty()).count()
                 < columns.required().size()) return false;
-        int kind = header.names().indexOf(columns.required().getFirst());
+        Predicate<List<String>> isRow = columns.rowWithNoAccount();
         return cells.stream().anyMatch(ACCOUNT.asMatchPredicate())
-                || (kind < cells.size()
-                        && columns.kinds().contains(cells.get(kind).toLowerCase(Locale.ROOT)));
+                || (isRow != null && isRow.test(neededFirst(cells, header)));
+    }
+
+    private List<String> neededFirst(List<String> cells, Header header) {
+        return IntStream.concat(
+                        columns.required().stream().mapToInt(header.names()::indexOf), IntStream.range(0, cells.size()))
+                .distinct()
+                .mapToObj(i -> i < cells.size() ? cells.get(i) : "")
+                .toList();
     }
 }

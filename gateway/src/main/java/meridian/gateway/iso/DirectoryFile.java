@@ -98,13 +98,13 @@ public final class DirectoryFile {
 
     private interface Source {
         @Nullable
-        DirectoryRows rowsOf(DirectoryIndex file) throws IOException;
+        DirectoryRows rowsOf(DirectoryIndex file, Roster roster) throws IOException;
     }
 
     private synchronized @Nullable Directory load(Roster roster, Consumer<String> doubts, Source source) {
         try {
-            DirectoryRows rows = source.rowsOf(main);
-            DirectoryRows changed = source.rowsOf(changes);
+            DirectoryRows rows = source.rowsOf(main, roster);
+            DirectoryRows changed = source.rowsOf(changes, roster);
             if (rows == null || changed == null) return null;
             Directory inUse = current.get();
             MalformedException.require(

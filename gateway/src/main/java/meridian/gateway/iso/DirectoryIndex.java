@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.TreeMap;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
@@ -41,28 +42,28 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
 
     /// Null if an index would have to be built first.
     @Nullable
-    DirectoryRows rowsAtHand() throws IOException {
+    DirectoryRows rowsAtHand(Roster roster) throws IOException {
         if (!Files.exists(file)) return DirectoryRows.NONE;
         if (Files.size(file) <= SMALL_BYTES) {
             long bytes = AccountSlots.bytesFor(DirectoryReader.mostRowsIn(file));
             return DirectoryReader.read(
-                    file, isChanges, new AccountSlots(Arena.ofAuto().allocate(bytes, Long.BYTES)));
+                    file, isChanges, new AccountSlots(Arena.ofAuto().allocate(bytes, Long.BYTES)), roster);
         }
         DirectoryRows beside = mapped(file.resolveSibling(name("")));
         return beside != null ? beside : mapped(spareFolder.resolve(name("")));
     }
 
-    DirectoryRows rows() throws IOException {
-        DirectoryRows rows = rowsAtHand();
+    DirectoryRows rows(Roster roster) throws IOException {
+        DirectoryRows rows = rowsAtHand(roster);
         if (rows != null) return rows;
         Path folder = writableFolder(file, spareFolder);
         synchronized (BUILDING) {
             try (var channel = FileChannel.open(folder.resolve(name(".lock")), CREATE, WRITE);
                     var _ = channel.lock()) {
-                if (rowsAtHand() == null) build(folder);
+                if (rowsAtHand(roster) == null) build(folder, roster);
             }
         }
-        rows = rowsAtHand();
+        rows = rowsAtHand(roster);
         if (rows == null) throw new IOException("it changed while it was read");
         return rows;
     }
@@ -72,7 +73,7 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
         return Files.isWritable(own) ? own : Files.createDirectories(spareFolder);
     }
 
-    private void build(Path folder) throws IOException {
+    private void build(Path folder, Roster roster) throws IOException {
         String stamp = stamp();
         long slotBytes = AccountSlots.bytesFor(DirectoryReader.mostRowsIn(file));
         Path partial = folder.resolve(name(".new"));
@@ -82,7 +83,7 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
                 // Slots are filled in no order, so in a mapped file each page would be written back many times.
                 MemorySegment slots = arena.allocate(slotBytes, Long.BYTES);
                 var rest = new Writer();
-                DirectoryRows rows = DirectoryReader.read(file, isChanges, new AccountSlots(slots));
+                DirectoryRows rows = DirectoryReader.read(file, isChanges, new AccountSlots(slots), roster);
                 CheckedSlots.writeChecksums(slots, rest);
                 rows.writeRest(rest);
                 for (long at = 0; at < slotBytes; ) {

@@ -15,13 +15,13 @@ import meridian.gateway.csv.CsvInput;
 import meridian.gateway.iso.DirectoryRows.Agent;
 import meridian.gateway.iso.DirectoryRows.Named;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.roster.Roster;
 
 /// Reads the directory's CSV, or that of its changes, into [DirectoryRows].
 final class DirectoryReader {
     static final String TWO_MEANINGS = "the identifier already stands for something else";
 
-    private static final Columns COLUMNS =
-            Columns.needing("type", "identifier", "target").withRowsOfKinds("bic", "member");
+    private static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
     private static final int MAX_BANKS = 10_000;
 
     private final AccountSlots accounts;
@@ -42,11 +42,13 @@ final class DirectoryReader {
 
     /// @param accounts empty, with room for [#mostRowsIn] the file
     /// @throws meridian.protocol.wire.MalformedException naming the row that is wrong
-    static DirectoryRows read(Path file, boolean isChanges, AccountSlots accounts) throws IOException {
+    static DirectoryRows read(Path file, boolean isChanges, AccountSlots accounts, Roster roster) throws IOException {
         var reader = new DirectoryReader(accounts, isChanges);
         var unread = new ArrayList<String>();
-        CsvInput.read(
-                file, (isChanges ? COLUMNS.allowing("action") : COLUMNS).warningOfOthers(unread::add), reader::add);
+        Columns columns = (isChanges ? COLUMNS.allowing("action") : COLUMNS)
+                .withRowsWithNoAccount(new AgentLines(roster)::isRow)
+                .warningOfOthers(unread::add);
+        CsvInput.read(file, columns, reader::add);
         return new DirectoryRows(
                 accounts,
                 reader.banks,

@@ -21,9 +21,12 @@ final class Identifiers {
         throw new IllegalArgumentException("a spreadsheet has rounded it; format the column as text");
     }
 
+    static boolean isBic(String written) {
+        return BIC.matcher(fullBic(compact(written))).matches();
+    }
+
     static String checkedBic(String written) {
-        String bic = fullBic(compact(written));
-        if (BIC.matcher(bic).matches()) return bic;
+        if (isBic(written)) return fullBic(compact(written));
         throw new IllegalArgumentException("a BIC has 8 or 11 letters and digits");
     }
 

@@ -73,6 +73,33 @@ class DirectoryTest {
         assertTrue(refusal.contains("row 1: it looks like data"), refusal);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        BIC,IBAN,Directory             | true
+        BIC;IBAN;Verzeichnis           | true
+        BIC,Accounts,Members           | true
+        BIC,Routing,Q1                 | true
+        Member,BIC,IBAN                | true
+        Member,Clearing,Directory      | true
+        Member,Stand,7 January 2027    | true
+        bic,test de ff,JoinedSince     | false
+        member,OAK,JoinedSince         | false
+        bic,TESTDEF,BANK               | false
+        bic,BANK,TESTDEFF              | false
+        member,IBAN,BANK               | false
+        member,42,,BANK                | false
+        """)
+    void aTitleMayBeginWithATypeIfItIsNoRowOfAnyBank(String line, boolean isTitle) throws IOException {
+        Files.writeString(file, line.replace("BANK", first) + "\ntype,identifier,target\nmember,7," + second + "\n");
+
+        if (isTitle) {
+            assertEquals(1, Directory.read(file, roster).bankWithMemberId("7"));
+        } else {
+            var refusal = assertThrows(Invalid.class, () -> Directory.read(file, roster));
+            assertTrue(refusal.explanation().contains("row 1: it looks like data"), refusal::explanation);
+        }
+    }
+
     /// A gateway starts from a roster that may lack the bank, so it cannot refuse such a row.
     @Test
     void aNameOrBicOfABankThatHasJoinedStandsForNoOtherBank() throws IOException {

@@ -156,6 +156,17 @@ class HeldIdsTest extends LiveMessages {
         assertEquals(List.of("invalid"), rehearsalOf(Files.writeString(dir.resolve("open.csv"), unfinished)));
     }
 
+    @Test
+    void aDryRunLeavesTheIdOfAMessageThatAnotherDirectoryWouldLetThrough() throws Exception {
+        UUID id = randomUUID();
+        String message =
+                pacs008("mended", transaction(id, "B01-6", "B99-6", "1"), transaction(id, "B01-6", "B02-6", "1"));
+        Path file = Files.writeString(dir.resolve("mended.xml"), message);
+
+        assertEquals(List.of("invalid", "valid"), rehearsalOf(file));
+        cluster.run("submit", file).failedWith("1 applied, 1 invalid");
+    }
+
     private List<String> rehearsalOf(Path file) throws Exception {
         String rehearsed = cluster.run("submit --dry-run", file).succeeded();
         return rehearsed.lines().skip(1).map(line -> line.split(",", -1)[4]).toList();
