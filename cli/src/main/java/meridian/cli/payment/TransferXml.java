@@ -190,7 +190,7 @@ final class TransferXml implements PaymentFile {
     @Override
     public boolean takesId(int row) {
         Obstacle obstacle = payments.get(row).instruction().obstacle();
-        return obstacle == null || (obstacle.canReject() && bankOf(row) >= 0);
+        return obstacle == null || (obstacle.isPermanent() && bankOf(row) >= 0);
     }
 
     @Override

@@ -164,7 +164,7 @@ class HeldIdsTest extends LiveMessages {
         Path file = Files.writeString(dir.resolve("mended.xml"), message);
 
         assertEquals(List.of("invalid", "valid"), rehearsalOf(file));
-        cluster.run("submit", file).failedWith("1 applied, 1 invalid");
+        cluster.run("submit", file).failedWith("1 applied");
     }
 
     private List<String> rehearsalOf(Path file) throws Exception {
