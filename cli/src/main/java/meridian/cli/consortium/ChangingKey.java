@@ -28,9 +28,18 @@ public record ChangingKey(Path file) {
         return Files.exists(sibling(".next")) && Files.size(sibling(".next")) > 0;
     }
 
+    public boolean hasNext(PublicKey key) throws IOException {
+        return hasNext() && next().key().equals(key);
+    }
+
     /// Forgets the new key if it is this one, so that no later rotation puts it in force again.
-    void abandon(PublicKey revoked) throws IOException {
-        if (hasNext() && next().key().equals(revoked)) DurableFiles.delete(sibling(".next"));
+    public void abandon(PublicKey key) throws IOException {
+        if (hasNext(key)) DurableFiles.delete(sibling(".next"));
+    }
+
+    /// Adds the new key to those that the file keeps below its own.
+    public void keepNext() throws IOException {
+        KeyFile.inherit(file, sibling(".next"));
     }
 
     void adopt() throws IOException {

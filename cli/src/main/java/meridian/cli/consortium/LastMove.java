@@ -29,6 +29,11 @@ public record LastMove(Cluster cluster, Entry node) {
 
     /// Refuses unless the node is at that address, or [#goBackTo] can take it there.
     public void requireWayBackTo(Address listed) throws IOException {
+        Address listen = listen();
+        if (Files.exists(unfinished()) && listen != null && listen.port() != listed.port() && !hasLeft(listed)) {
+            throw new CommandFailure(node.name() + " has not finished its move, and is called at " + listed
+                    + ": run 'meridian bank move' to that address, or plan again with other members");
+        }
         if (hasLeft(listed) && listeningAt(listed).isEmpty()) {
             throw new CommandFailure(describe(listed) + ": plan again with other members, or make that address reach"
                     + " it and delete " + file());
@@ -88,6 +93,11 @@ public record LastMove(Cluster cluster, Entry node) {
 
     private @Nullable Address listen() {
         return NodeSettings.read(cluster.settingsOf(node)).listen();
+    }
+
+    /// There from before a move's act until the node is known to have switched.
+    Path unfinished() {
+        return file().resolveSibling("moving");
     }
 
     private Path undone() {

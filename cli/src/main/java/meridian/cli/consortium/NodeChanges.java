@@ -83,7 +83,7 @@ final class NodeChanges {
 
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
     void move(Address to) throws IOException, InterruptedException {
-        Path unfinished = cluster.settingsOf(node).resolveSibling("moving");
+        Path unfinished = new LastMove(cluster, node).unfinished();
         Before before = Files.exists(unfinished) ? Before.read(unfinished) : before();
         Address next = before.listeningAfterMoveTo(to);
         var change = new Change.MoveNode(node.name(), to);
@@ -98,7 +98,10 @@ final class NodeChanges {
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         // Only this act counts: a node that is behind may list the address from before its last move.
-        switchOver(change, OwnNodes::isEnacted, () -> listenOn(next), () -> listenOn(before.listen()));
+        switchOver(change, OwnNodes::isEnacted, () -> listenOn(next), () -> {
+            if (before().advertised().equals(to)) new LastMove(cluster, node).note(to);
+            else listenOn(before.listen());
+        });
         new LastMove(cluster, node).note(to);
         DurableFiles.delete(unfinished);
     }

@@ -32,6 +32,8 @@ record LostActs(OwnBank bank, Plan plan) {
             Node listed = roster.node(node.name());
             if (listed == null) continue;
             if (checksSeats && roster.isSeated(node.name())) requireReachable(way, listed);
+            if (!way.keeps(listed.identityKey()))
+                Terminal.note(lackOfKey(way) + ", and then run 'meridian restart finish'");
             if (way.leadsTo(listed) && !hasGoneOn(stopped.stop(node)))
                 way.take(listed, plan.order().epoch());
         }
@@ -52,10 +54,14 @@ record LostActs(OwnBank bank, Plan plan) {
 
     private void requireReachable(WayBack way, Node listed) throws IOException {
         if (!way.keeps(listed.identityKey())) {
-            throw new CommandFailure(listed.name() + " lacks the identity key that the plan names: append its old"
-                    + " key file to " + way.keyFile() + ", or plan again with other members");
+            throw new CommandFailure(lackOfKey(way) + ", or plan again with other members");
         }
         new LastMove(bank.cluster(), way.node()).requireWayBackTo(listed.address());
+    }
+
+    private static String lackOfKey(WayBack way) {
+        return way.node().name() + " lacks the identity key that the plan names: append its old key file to "
+                + way.keyFile();
     }
 
     /// Whether it has followed the restart by itself. Its key or address may then be from a later block.

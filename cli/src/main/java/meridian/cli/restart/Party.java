@@ -61,6 +61,14 @@ final class Party {
     }
 
     LaterKeys keysSince(Plan plan) throws IOException {
+        return new LaterKeys(
+                latestBanks().since(KnownBanks.of(plan, founding())),
+                plan.banks().roster(),
+                founding().domain());
+    }
+
+    /// The latest that any node here has noted.
+    KnownBanks latestBanks() throws IOException {
         Cluster cluster = dir.open();
         var known = new ArrayList<>(List.of(KnownBanks.NONE));
         for (Entry own : cluster.nodes()) {
@@ -71,10 +79,7 @@ final class Party {
                 throw new CommandFailure(file + " is damaged: " + e.getMessage() + "; restore it, or delete it", e);
             }
         }
-        return new LaterKeys(
-                Collections.max(known, KnownBanks.OLDEST_FIRST).since(plan, founding()),
-                plan.banks().roster(),
-                founding().domain());
+        return Collections.max(known, KnownBanks.OLDEST_FIRST);
     }
 
     EpochChain founding() throws IOException {

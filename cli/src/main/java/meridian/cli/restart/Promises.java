@@ -1,6 +1,9 @@
 package meridian.cli.restart;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +13,6 @@ import java.util.Optional;
 import meridian.cli.CommandFailure;
 import meridian.cli.PublicFiles;
 import meridian.cli.cluster.ClusterFile.Entry;
-import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.restart.RestartFiles.PlanFile;
 import meridian.node.NodeSettings;
@@ -20,14 +22,15 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Restart;
-import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
+import meridian.replica.restart.KnownBanks;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Voter;
 import meridian.transport.process.DurableFiles;
@@ -40,11 +43,27 @@ import org.jspecify.annotations.Nullable;
 record Promises(OwnBank bank) {
     private static final int VERSION = 1;
 
+    /// A plan's banks, with their place in the ledger.
+    private record Banks(Roster roster, KnownBanks keys) implements Writable {
+        static Banks of(Plan plan, EpochChain founding) {
+            return new Banks(plan.banks().verified(founding.extend(plan.handovers())), KnownBanks.of(plan, founding));
+        }
+
+        static Banks read(Reader in) {
+            return new Banks(Roster.read(in), KnownBanks.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(roster).put(keys);
+        }
+    }
+
     /// @param banks those of its last vote, who can call that off
-    private record Kept(Voter voter, @Nullable Roster banks) {
+    private record Kept(Voter voter, @Nullable Banks banks) {
         static Kept read(Reader in, Hash ledger) {
             in.version(VERSION);
-            var kept = new Kept(Voter.read(in), in.optional(Roster::read));
+            var kept = new Kept(Voter.read(in), in.optional(Banks::read));
             MalformedException.require(
                     Hash.read(in).equals(ledger), "it is of another ledger, as are the files 'restart*' beside it");
             return kept;
@@ -71,7 +90,9 @@ record Promises(OwnBank bank) {
         Kept before = kept();
         if (voter.equals(before.voter())) return;
         if (ballot.equals(voter.lock())) DurableFiles.replace(lockedFile(), Json.toBytes(files().toJson(file)));
-        keep(voter, ballot.equals(voter.last()) ? file.plan().banks().roster() : before.banks());
+        EpochChain founding =
+                EpochChain.of(bank.cluster().genesis(), bank.domain().scheme());
+        keep(voter, ballot.equals(voter.last()) ? Banks.of(file.plan(), founding) : before.banks());
     }
 
     /// Releases 1.0.0 and 2.0.0 approved with no ballot, and kept only this file.
@@ -92,7 +113,7 @@ record Promises(OwnBank bank) {
     }
 
     /// @param isRevoked whether an approval of this plan by an earlier release no longer counts
-    CallOff.Refusal refuse(Plan plan, Ballot ballot, boolean isRevoked) throws IOException {
+    CallOff refuse(Plan plan, Ballot ballot, boolean isRevoked) throws IOException {
         try {
             MalformedException.require(
                     approvals()
@@ -104,21 +125,21 @@ record Promises(OwnBank bank) {
             if (isRevoked) requireNoOtherApproval(plan.order());
             Voter voter = voter().in(ballot.ceremony()).refuse(ballot.number());
             var callOff = new CallOff(voter.ceremony(), voter.refused());
-            Approval word = bank.approve(callOff, plan.banks().roster());
-            word.check(callOff, plan.banks().roster(), bank.domain());
+            bank.approve(callOff, plan.banks().roster())
+                    .check(callOff, plan.banks().roster(), bank.domain());
             keep(voter, kept().banks());
-            return new CallOff.Refusal(callOff, word);
+            return callOff;
         } catch (MalformedException e) {
             throw new CommandFailure(bank.name() + " cannot refuse: " + e.getMessage(), e);
         }
     }
 
     /// Frees the bank and its nodes, unless a plan that it has voted for may yet be chosen.
-    void callOff(List<CallOff.Refusal> refusals) throws IOException, InterruptedException {
+    void callOff(List<CallOff.Refusal> refusals, KnownBanks latest) throws IOException, InterruptedException {
         Voter voter = voter();
         Ballot last = voter.last();
         if (last != null) {
-            requireCalledOff(last, refusals, requireNonNull(kept().banks()));
+            requireCalledOff(last, refusals, requireNonNull(kept().banks()), latest);
             keep(voter.calledOff(), null);
         }
         DurableFiles.delete(lockedFile());
@@ -127,13 +148,12 @@ record Promises(OwnBank bank) {
 
     /// The same for an approval by 1.0.0 or 2.0.0, if the bank gave one to this plan. Call it after [#callOff]. No
     /// refuser's key in force has approved in that ceremony, and none will unless a later ballot chooses the plan.
-    boolean callOffEarlierRelease(Plan plan, EpochChain founding, List<CallOff.Refusal> refusals)
+    boolean callOffEarlierRelease(Plan plan, EpochChain founding, List<CallOff.Refusal> refusals, KnownBanks latest)
             throws IOException, InterruptedException {
         Path file = approvalFile(plan.order().epoch());
         if (!Files.exists(file)) return false;
         requireNoOtherApproval(plan.order());
-        Roster banks = plan.banks().verified(founding.extend(plan.handovers()));
-        requireCalledOff(plan.ballot(1, founding), refusals, banks);
+        requireCalledOff(plan.ballot(1, founding), refusals, Banks.of(plan, founding), latest);
         try (var stopped = new StoppedNodes(bank.cluster())) {
             // Any node of the folder may have read the file.
             for (Entry node : bank.cluster().nodes()) stopped.stop(node);
@@ -142,13 +162,18 @@ record Promises(OwnBank bank) {
         return true;
     }
 
-    private void requireCalledOff(Ballot ballot, List<CallOff.Refusal> refusals, Roster banks) {
+    /// A bank refuses under every key that it keeps. The plan's and the latest must be among them.
+    private void requireCalledOff(Ballot ballot, List<CallOff.Refusal> refusals, Banks banks, KnownBanks latest) {
+        var later = new LaterKeys(latest.since(banks.keys()), banks.roster(), bank.domain());
+        var words = refusals.stream()
+                .collect(groupingBy(CallOff.Refusal::callOff, mapping(CallOff.Refusal::approval, toList())));
         var valid = refusals.stream()
-                .filter(each -> !Approvals.valid(List.of(each.approval()), each.callOff(), banks, bank.domain())
-                        .isEmpty())
+                .filter(each -> later.isUnderRostersKey(each.approval(), each.callOff()))
+                .filter(each ->
+                        later.counts(each.approval(), each.callOff(), requireNonNull(words.get(each.callOff()))))
                 .toList();
         try {
-            CallOff.requireFinal(ballot, valid, banks, bank.domain());
+            CallOff.requireFinal(ballot, valid, banks.roster(), bank.domain());
         } catch (MalformedException e) {
             throw new CommandFailure(bank.name() + " has signed, and " + e.getMessage(), e);
         }
@@ -201,7 +226,7 @@ record Promises(OwnBank bank) {
                 : new Kept(Voter.fresh(0), null);
     }
 
-    private void keep(Voter voter, @Nullable Roster banks) throws IOException {
+    private void keep(Voter voter, @Nullable Banks banks) throws IOException {
         DurableFiles.replace(
                 votesFile(),
                 new Writer()

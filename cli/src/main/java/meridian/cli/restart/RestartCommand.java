@@ -40,6 +40,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
+import meridian.replica.restart.KnownBanks;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
@@ -220,8 +221,7 @@ public final class RestartCommand extends CommandGroup {
         Reports reports = plan.check(party.founding());
         long ceremony = plan.ceremony(party.founding());
         for (OwnBank bank : party.allBanks()) requireNotOutdated(bank, plan, ceremony);
-        var offered = new ArrayList<Approval>();
-        copies.forEach(copy -> offered.addAll(copy.approvals()));
+        var offered = new ArrayList<>(approvalsIn(copies, party));
         try (var stopped = new StoppedNodes(cluster)) {
             StoppedNode node = party.stopBestNode().map(stopped::hold).orElse(null);
             // The last signer may have shown its signature only to nodes.
@@ -272,10 +272,10 @@ public final class RestartCommand extends CommandGroup {
         try (var _ = party.lockPromises()) {
             for (OwnBank bank : party.banks()) {
                 boolean isRevoked = new EarlierSignatures(party).isRevoked(bank, refused.plan());
+                CallOff callOff = new Promises(bank).refuse(refused.plan(), ballot, isRevoked);
                 PublicFiles.publish(
                         out.resolve(bank.name() + ".refusal.json"),
-                        Json.toBytes(
-                                party.files().toJson(new Promises(bank).refuse(refused.plan(), ballot, isRevoked))));
+                        Json.toBytes(party.files().toJson(callOff, bank.approveWithEveryKey(callOff))));
             }
         }
     }
@@ -302,10 +302,10 @@ public final class RestartCommand extends CommandGroup {
             for (OwnBank bank : party.allBanks()) {
                 var promises = new Promises(bank);
                 hadSigned |= promises.voter().last() != null;
-                promises.callOff(refusals);
+                promises.callOff(refusals, party.latestBanks());
                 if (signed != null)
                     hadSigned |= promises.callOffEarlierRelease(
-                            party.files().readPlan(signed).plan(), party.founding(), refusals);
+                            party.files().readPlan(signed).plan(), party.founding(), refusals, party.latestBanks());
             }
             for (OwnBank bank : party.allBanks()) new EarlierSignatures(party).requireNoneOpen(bank);
             try (var stopped = new StoppedNodes(cluster)) {
@@ -322,6 +322,22 @@ public final class RestartCommand extends CommandGroup {
         }
         new Startup(cluster).startListening(cluster.localProcesses());
         Terminal.note("The ceremony is called off here");
+    }
+
+    /// Without those under a key that was replaced before the restart. A later change of key says nothing of them.
+    private static List<Approval> approvalsIn(List<PlanFile> copies, Party party) throws IOException {
+        Plan plan = copies.getFirst().plan();
+        boolean hasFollowed = party.latestBanks().restarts()
+                > KnownBanks.of(plan, party.founding()).restarts();
+        LaterKeys later = party.keysSince(plan);
+        var countersignatures = copies.stream()
+                .flatMap(copy -> copy.votes().countersignatures().stream())
+                .toList();
+        return copies.stream()
+                .flatMap(copy -> copy.approvals().stream())
+                .distinct()
+                .filter(each -> hasFollowed || later.counts(each, plan.order(), countersignatures))
+                .toList();
     }
 
     /// From the genesis to the new committee. Refuses unless the consortium has signed.

@@ -119,11 +119,9 @@ public final class RestartFiles {
         });
     }
 
-    ObjectNode toJson(CallOff.Refusal refusal) {
-        var json = headed(REFUSAL)
-                .put("ceremony", refusal.callOff().ceremony())
-                .put("ballot", refusal.callOff().number());
-        return Approvals.addTo(json, List.of(refusal.approval()));
+    ObjectNode toJson(CallOff callOff, List<Approval> underEachKey) {
+        var json = headed(REFUSAL).put("ceremony", callOff.ceremony()).put("ballot", callOff.number());
+        return Approvals.addTo(json, underEachKey);
     }
 
     public ObjectNode toJson(Report.Signed signed) {

@@ -1,5 +1,7 @@
 package meridian.cli.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.consortium.Approvals;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.restart.RestartFiles.PlanFile;
+import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.proof.EpochChain;
@@ -101,9 +104,21 @@ final class Rounds {
                 new Votes(ballot.number(), accepted, confirmed, carried, carriedBy, List.copyOf(countersignatures)));
     }
 
-    /// Whether the consortium has accepted the plan, here or earlier. Banks may then be locked on it.
+    /// Whether the consortium and a quorum of the new committee have accepted the plan, here or earlier. Banks may then
+    /// be locked on it. Until then a bank accepts only if its member can take its seat.
     boolean wasAccepted() {
-        return carried != 0 || isEnough(accepted);
+        return carried != 0
+                || (isEnough(accepted)
+                        && seatsNotTaken().size()
+                                <= requireNonNull(plan.last().nextCommittee()).faults());
+    }
+
+    private List<String> seatsNotTaken() {
+        return plan.members().stream()
+                .filter(member ->
+                        accepted.stream().noneMatch(each -> each.bank().equals(member.bankName())))
+                .map(Member::name)
+                .toList();
     }
 
     /// How many banks are known to have checked the plan.
@@ -174,6 +189,10 @@ final class Rounds {
     /// Why an accepted plan is not to be confirmed yet. A bank's report may be one that it has since cancelled, so
     /// only its acceptance shows that the plan covers its books and that its gateways are held.
     private Optional<String> obstacle() {
+        if (!wasAccepted()) {
+            return Optional.of("The new committee has no quorum without " + String.join(", ", seatsNotTaken())
+                    + ". Next: their banks sign, or one bank plans again with other members");
+        }
         List<String> signers = accepted.stream().map(Approval::bank).toList();
         List<String> absent = roster.banks().stream()
                 .map(Bank::name)

@@ -25,11 +25,13 @@ record WayBack(Cluster cluster, Entry node) {
     /// @param key the node's own before it went back
     private record Left(long epoch, PublicKey key) {}
 
-    boolean keeps(PublicKey key) {
-        return KeyFile.readAll(keyFile()).stream().anyMatch(kept -> kept.key().equals(key));
+    /// The key of an interrupted rotation counts, since its act may be in the plan.
+    boolean keeps(PublicKey key) throws IOException {
+        return KeyFile.readAll(keyFile()).stream().anyMatch(kept -> kept.key().equals(key))
+                || rotation().hasNext(key);
     }
 
-    boolean leadsTo(Node listed) {
+    boolean leadsTo(Node listed) throws IOException {
         return hasOtherKey(listed) || move().hasLeft(listed.address());
     }
 
@@ -39,6 +41,7 @@ record WayBack(Cluster cluster, Entry node) {
         move().goBackTo(listed.address());
         if (!hasOtherKey(listed)) return;
         use(listed.identityKey());
+        if (rotation().hasNext(listed.identityKey())) return;
         Terminal.note(node.name() + " has gone back to an identity key that it had replaced: run"
                 + " 'meridian bank rotate-node-key' as soon as the ledger runs");
     }
@@ -57,7 +60,10 @@ record WayBack(Cluster cluster, Entry node) {
 
     /// The node stays where it is. An interrupted rotation of its key is over too, or the next would undo this.
     void settle() throws IOException {
-        if (Files.exists(file())) new ChangingKey(keyFile()).confirm();
+        if (Files.exists(file())) {
+            rotation().confirm();
+            rotation().abandon(presentKey());
+        }
         forget();
     }
 
@@ -70,14 +76,19 @@ record WayBack(Cluster cluster, Entry node) {
         return NodeSettings.read(cluster.settingsOf(node)).identityKey();
     }
 
-    private boolean hasOtherKey(Node listed) {
+    private boolean hasOtherKey(Node listed) throws IOException {
         return !presentKey().equals(listed.identityKey()) && keeps(listed.identityKey());
     }
 
     private void use(PublicKey key) throws IOException {
         if (key.equals(presentKey())) return;
         new FormerKeyFiles(keyFile()).add(presentKey());
+        if (rotation().hasNext(key)) rotation().keepNext();
         KeyFile.goBackTo(key, keyFile());
+    }
+
+    private ChangingKey rotation() {
+        return new ChangingKey(keyFile());
     }
 
     private PublicKey presentKey() {

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.proof.EpochChain;
-import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
@@ -41,6 +40,12 @@ public record KnownBanks(long restarts, long height, List<Key> keys) implements 
         return new KnownBanks(restarts, height, keysOf(roster));
     }
 
+    /// Those of a plan's roster.
+    public static KnownBanks of(Plan plan, EpochChain founding) {
+        long height = plan.banks().certificate().statement().height();
+        return of(plan.banks().roster(), height, founding.extend(plan.handovers()));
+    }
+
     private static List<Key> keysOf(Roster roster) {
         return roster.banks().stream()
                 .map(bank -> new Key(bank.name(), bank.governanceKey()))
@@ -51,17 +56,12 @@ public record KnownBanks(long restarts, long height, List<Key> keys) implements 
         return OLDEST_FIRST.compare(this, other) > 0;
     }
 
-    /// By bank, the keys that have come into force since the plan's roster: its replacements, and the keys of banks
-    /// that it lacks. Whatever came and went in between does not matter.
-    public Map<String, PublicKey> since(Plan plan, EpochChain founding) {
-        Roster roster = plan.banks().roster();
-        long planned = plan.banks().certificate().statement().height();
-        if (!isLaterThan(of(roster, planned, founding.extend(plan.handovers())))) return Map.of();
+    /// By bank, the keys that have come into force since another place: its replacements, and the keys of banks that
+    /// it lacks. Whatever came and went in between does not matter.
+    public Map<String, PublicKey> since(KnownBanks other) {
+        if (!isLaterThan(other)) return Map.of();
         return keys.stream()
-                .filter(key -> {
-                    Bank named = roster.bankNamed(key.bank());
-                    return named == null || !named.governanceKey().equals(key.governance());
-                })
+                .filter(key -> !other.keys.contains(key))
                 .collect(Collectors.toMap(Key::bank, Key::governance));
     }
 

@@ -71,7 +71,8 @@ class CallOffTest extends CeremonySandbox {
         found(7);
         run("down");
         run("restart report --highest-seen 0 --out " + root);
-        run("restart plan --out " + file + files(PRESENT, "report") + files(List.of("B03", "B04"), "report"));
+        String seats = " --member core-1 --member core-2 --member standby-1 --member standby-2";
+        run("restart plan --out " + file + seats + files(PRESENT, "report") + files(List.of("B03", "B04"), "report"));
         String signers = sign + as(PRESENT.toArray(String[]::new));
         run(signers);
         fails("too few approvals", "restart finish " + file);

@@ -4,6 +4,7 @@ import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -36,6 +37,20 @@ abstract class CeremonySandbox {
     void found(int banks) {
         run("up --banks " + banks + " --cores 4 --standbys " + (banks - 4)
                 + " --watchers 0 --gateways 1 --accounts 100 --base-port " + TestPorts.freeBase());
+    }
+
+    /// Of core-1, as it is now.
+    void keepACopy() throws IOException {
+        run("down core-1");
+        DurableFiles.copy(dataOf("core-1"), root.resolve("before"));
+        run("up");
+    }
+
+    void loseAllButTheCopy() throws IOException {
+        run("down");
+        for (var node : cluster().nodes()) DurableFiles.deleteTree(dataOf(node.name()));
+        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
+        Files.move(root.resolve("before"), dataOf("core-1"));
     }
 
     void report() {

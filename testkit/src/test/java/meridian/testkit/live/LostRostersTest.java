@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import meridian.cli.Main;
+import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnNodes;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
+import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,11 +32,9 @@ class LostRostersTest extends CeremonySandbox {
     }
 
     @BeforeEach
-    void keepACopy() throws IOException {
+    void foundAndKeepACopy() throws IOException {
         found(4);
-        run("down core-1");
-        DurableFiles.copy(dataOf("core-1"), root.resolve("before"));
-        run("up");
+        keepACopy();
     }
 
     @Test
@@ -78,6 +78,105 @@ class LostRostersTest extends CeremonySandbox {
         run("restart sign " + file + as("B04") + " --node core-1");
         run("restart sign " + file + as("B01", "B02", "B03"));
         fails("too few approvals", "restart finish " + file);
+    }
+
+    @Test
+    void aRefusalUnderAReplacedKeyFreesNobody() throws Exception {
+        byte[] stolen = Files.readAllBytes(key);
+        rotate("B04");
+        byte[] own = Files.readAllBytes(key);
+        loseAllButTheCopy();
+        report();
+        run(plan(file));
+        run("restart sign " + file + as("B01"));
+        String refuse = "restart refuse " + file + " --out " + root + as("B02", "B03", "B04");
+        String cancel = "restart cancel" + files(BANKS.subList(1, 4), "refusal");
+
+        Files.write(key, stolen);
+        run(refuse);
+        fails("2 banks have refused", cancel);
+
+        Files.write(key, own);
+        run(refuse);
+        fails("the plan is called off", cancel);
+    }
+
+    /// The signers have not seen the change of key, and the bank that finishes has.
+    @Test
+    void anApprovalUnderAReplacedKeyFinishesNothing() throws Exception {
+        byte[] stolen = Files.readAllBytes(key);
+        rotate("B04");
+        byte[] own = Files.readAllBytes(key);
+        Path note = dir.resolve("core-1/core-1.known-banks");
+        eventually("core-1 has noted the key", () -> Files.exists(note));
+        loseAllButTheCopy();
+        byte[] noted = Files.readAllBytes(note);
+        for (var node : cluster().nodes()) Files.deleteIfExists(dir.resolve(node.name(), node.name() + ".known-banks"));
+        Files.write(key, stolen);
+        report();
+        run(plan(file));
+        String sign = "restart sign --void-lost-blocks --node core-1 " + file;
+        run(sign + as("B02", "B03", "B04"));
+
+        Files.write(note, noted);
+        fails("too few approvals: 2 of the 3", "restart finish " + file);
+
+        Files.delete(note);
+        Files.write(key, own);
+        run(sign + as("B04"));
+        Files.write(note, noted);
+        run("restart finish " + file);
+        awaitPayment();
+
+        // Keys that came after the restart say nothing of its signatures.
+        for (String bank : List.of("B02", "B03")) rotate(bank);
+        run("down core-4");
+        DurableFiles.deleteTree(dataOf("core-4"));
+        run("restart finish " + file + as("B04"));
+    }
+
+    @Test
+    void aGatewayThatSawTheNewGovernanceKeysFollowsARestartBelowThem() throws Exception {
+        for (String bank : List.of("B03", "B04")) rotate(bank);
+        awaitPayment();
+        run("down");
+        Path gateway = dir.resolve("gateway-1/data");
+        Path kept = Files.move(gateway, root.resolve("gateway"));
+        loseAllButTheCopy();
+        Files.move(kept, gateway);
+
+        report();
+        run(plan(file) + " --void-lost-blocks");
+        run("restart sign --void-lost-blocks " + file);
+        run("restart finish " + file);
+        awaitPayment();
+    }
+
+    @Test
+    @KnownBug("the absent node follows")
+    void anAbsentNodeFollowsARestartBelowAGovernanceKeyThatItHasExecuted() throws Exception {
+        rotate("B03");
+        eventually("core-4 has the key", () -> Files.exists(dir.resolve("core-4/core-4.known-banks")));
+        awaitPayment();
+        run("down");
+        Path absent = Files.move(dataOf("core-4"), root.resolve("absent"));
+        loseAllButTheCopy();
+        String present = " --void-lost-blocks" + as("B01", "B02", "B03");
+        run("restart report --out " + root + as("B01", "B02", "B03"));
+        run("restart plan --member core-1 --out " + file + present + files(BANKS.subList(0, 3), "report"));
+        run("restart sign " + file + present);
+        run("restart finish " + file);
+        awaitPayment();
+
+        run("down core-4");
+        DurableFiles.deleteTree(dataOf("core-4"));
+        Files.move(absent, dataOf("core-4"));
+        for (String ofSigners : List.of(
+                "roster.json", "restarts.json", "core-4/signed-restart-of-epoch-1", "core-4.signed-restart-of-epoch-1"))
+            Files.delete(dir.resolve(ofSigners));
+        new Processes(cluster()).start(cluster().node("core-4"));
+        eventually(
+                "the absent node follows", () -> Files.exists(dataOf("core-4").resolve("abandoned-1")));
     }
 
     @Test
@@ -243,12 +342,5 @@ class LostRostersTest extends CeremonySandbox {
 
     private void rotate(String bank) {
         run("bank rotate-key governance" + as(bank));
-    }
-
-    private void loseAllButTheCopy() throws IOException {
-        run("down");
-        for (var node : cluster().nodes()) DurableFiles.deleteTree(dataOf(node.name()));
-        DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
-        Files.move(root.resolve("before"), dataOf("core-1"));
     }
 }

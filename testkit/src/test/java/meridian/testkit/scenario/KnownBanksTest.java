@@ -25,8 +25,8 @@ class KnownBanksTest extends SevenBanks {
         replaceGovernanceKey(bankOf(liar));
 
         Bank bank = bankOf(liar);
-        assertEquals(Map.of(bank.name(), bank.governanceKey()), now().since(plan, founding));
-        assertEquals(Map.of(), first.since(plan, founding));
+        assertEquals(Map.of(bank.name(), bank.governanceKey()), now().since(KnownBanks.of(plan, founding)));
+        assertEquals(Map.of(), first.since(KnownBanks.of(plan, founding)));
     }
 
     private KnownBanks now() {
