@@ -5,31 +5,55 @@
 **How it showed.** 1.0.0 paid `[flawed, A]` and left the first id unused. `[A]` under the same identifiers then paid A
 again.
 
-**Cause.** Only the first id was asked whose the ids are.
+**Cause.** Only the first id was asked whose the ids are. Each id is a hash of the identifiers and a place, and 1.0.0
+stored neither, so a place can only be tried. A file of 1.0.0 could have a million.
 
-**Fix.** On a ledger that 1.0.0 founded, the ids behind an unused first id are looked at, up to 16 places behind the request's
-last twin. At first it was only the next 16, which missed a file of several banks that was made again with one transaction less. If one holds an unsealed
-transfer that the request does not have in that place, the first id is rejected as `id_reused`, and with it the other
-twins. **It is still open where 1.0.0 paid a twin further back than that,** as when the message has lost over 16 twins, or
-beyond a request's 65,536 places.
+**A first fix that fell short.** `UnsealedTwins` looks at the ids behind an unused first id, up to 16 places behind the
+request's last twin. It stays, since it also rejects a message whose amounts were corrected. It missed:
 
-**Test.** `UnsealedTransfersTest`, which also shows what is open.
+- A twin that was paid further back, or beyond place 65,536.
+- A twin that `submit` sends in a later request than the one that took the first id.
+- A paid place that now holds a twin of the same amount with an unknown payee, which passed for the paid one.
+- Identifiers that grow beyond 256 characters in form NFKC, which `submit` left out.
 
-**Cost.** On such ledgers, 17 searches of the index for each transaction with no UETR, one for each place of a set of twins, and a proven head for each 8,192
-searches.
+**Fix.** No transaction with a derived id is paid until 1.0.0 is known not to have paid it at another place.
 
-**Not chosen.** Each id is a hash of the identifiers and a place, and 1.0.0 stored neither, so a place can only be
-tried. A file may have a million, and trying all would cost that for every such payment. Searching by accounts and
-amount finds last month's standing order too.
+1. At its first start a gateway reads its bank's proven feed up to a block of a later release, and keeps the debits with a derived id
+   and no reference in the file `unsealed`. A missing or damaged file is made again.
+2. A Bloom filter of their accounts and amounts clears most transactions. If the directory gave an account, only the amount counts, since
+   the row may have changed.
+3. For each of the rest, the ids of all million places go into a table, and the file is streamed past it. A transaction that repeats one of the
+   transfers found is rejected as `id_reused`, unless the request has exactly that transfer in its place. An unused first id is rejected with it.
+4. A call searches for half of its time, and then settles what comes before the first open search. The rest is `PDNG searching`. A resend
+   goes on from there, since an id with a certified outcome needs no search. An open one does, for it can still be lost. A search outlives
+   its caller and is remembered, so a timeout shorter than one search makes progress too.
+5. A caller of `/v1/pacs.008/transactions` that gives no identifiers for such a transaction gets `identifiers_missing`.
 
-A second look found no affordable cure either. The search can be kept to transactions whose accounts and amount 1.0.0
-paid under some derived id, but that takes a new index of all its blocks, without which nothing could be paid, and then
-a million hashes for every standing order. Keeping it to messages from before the upgrade misses a file that was made
-again, which is how a twin comes to move. Both were weighed by argument, and not built.
+The SDKs derive no ids. The `submit` of 1.0.0 could not pay through an upgraded gateway when that was tried, so the list does not grow.
 
-**What any cure must pay.** Take a transaction T with no UETR whose first id is unused, and two pasts. In one, 1.0.0 paid T at some place k up to a million, behind twins that took no id at this bank. In the other it paid
+**Test.** `FarTwinsTest`, on a ledger that 1.0.0 recorded, and `MovedTwinsTest`. With the search taken out, five of the seven cases of the first fail.
+It replaces a test that stood in for 1.0.0 by `pay --id` after the upgrade. Only the first fix sees such a transfer, which no message made.
+
+On real processes, 1.0.0's `submit` paid twins at places 18 (twice), 70,000 and 1,000,000, and one for each of the other three misses. After the
+upgrade, altered messages went by HTTP and by `submit`. All seven were paid again before the fix, and none after it. A whole resend replayed in both.
+
+**Cost.** Nothing on a ledger that a later release founded. Otherwise the first fix takes 17 searches of the index for each transaction
+with no UETR. The rest was measured once, with four members and a gateway on twelve cores of a machine whose load average was 70 to 100.
+The times are medians for one transaction over HTTP.
+
+| | Before | After |
+|---|---|---|
+| At a bank with no such transfer | 39 ms | 23 ms |
+| An amount that 1.0.0 did not pay | 38 ms | 26 ms |
+| One that it paid, at a bank with 8 such transfers | 35 ms | 301 ms |
+| The same at a bank with 500,000 | 45 ms | 455 ms |
+| A message of 100 that each repeat one | 0.1 s | 6 or 7 settle in each call with a timeout of 4 s, and `submit` took 30 s for the last 80 |
+
+So a bank pays about three such transactions a second, and a UETR avoids that. The first two rows differ only by the machine's load.
+Reading 500,000 transfers from the feed took 5 s, in which no new transaction without a UETR is paid. The file takes 40 bytes for each.
+Memory is at most 8 MiB of filter and 65,536 results for a bank, and 8 MiB for each of up to four threads, at which the banks take turns.
+
+**What any cure must pay.** Take a transaction T with no UETR whose first id is unused, and two pasts. In one, 1.0.0 paid T at some place k, behind twins that took no id at this bank. In the other it paid
 the same amount between the same accounts under other identifiers, as a standing order does. They differ in one stored id, which is a hash of the identifiers and k. T must be held in the first and paid in the second. Short of
-inverting SHA-256, the only way to learn that a stored id has these identifiers is to try each k. So a complete cure hashes a million places for every such T, and an index of 1.0.0's amounts can spare that only to
-transactions that repeat none of them. A model-run review measured those hashes at 0.16 to 0.30 s on one core, and noted that a bank with no derived id from 1.0.0 would need none. Any smaller bound leaves this test with a larger k. The message that was paid twice is always an altered one: a whole resend has its twins in their places, and no id pays twice.
-
-The cure by a scan of the index was not built. At a bank that has such an id, every new transaction with no UETR would cost a million hashes, and a message of a thousand would outlast its timeout.
+inverting SHA-256, the only way to tell them apart is to try each k. Keeping the search to messages from before the upgrade would miss a file that was made
+again, which is how a twin comes to move.

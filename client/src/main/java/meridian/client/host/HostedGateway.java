@@ -101,6 +101,10 @@ public final class HostedGateway implements AutoCloseable {
         return gateway;
     }
 
+    public Path dataFolder() {
+        return data;
+    }
+
     /// Statements and net positions, whose index and temporary files go in its data folder.
     public BusinessDays days(long minHeight, Duration patience) {
         return new BusinessDays(gateway, days, data, minHeight, patience);

@@ -141,6 +141,7 @@ final class IsoRoutes {
                 call.gateway(),
                 call.tenant().saltKeys(),
                 call.tenant().inheritance(),
+                call.tenant().unsealed(),
                 System::nanoTime,
                 call.request().thread());
     }

@@ -19,6 +19,7 @@ import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.UnsealedTransfers;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
 
@@ -36,6 +37,7 @@ public final class Tenant {
     private final Timer writes;
     private final DirectoryFile directory;
     private final Inheritance inheritance;
+    private final UnsealedTransfers unsealed;
     private final SaltKeys saltKeys;
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
@@ -51,6 +53,7 @@ public final class Tenant {
             Metrics metrics) {
         this.directory = directory;
         this.inheritance = inheritance;
+        this.unsealed = UnsealedTransfers.in(hosted.dataFolder(), hosted.gateway());
         this.saltKeys = saltKeys;
         this.name = name;
         this.hosted = hosted;
@@ -125,6 +128,10 @@ public final class Tenant {
 
     Inheritance inheritance() {
         return inheritance;
+    }
+
+    UnsealedTransfers unsealed() {
+        return unsealed;
     }
 
     SaltKeys saltKeys() {

@@ -64,7 +64,8 @@ public record Instruction(
 
     /// What asks a bank what has become of this transaction there. It pays nothing.
     public Instruction asQuestion(Obstacle why) {
-        return new Instruction(id, content, variants, null, null, amount, deadlineMs, why, firstTwin, "", agent);
+        return new Instruction(
+                id, content, variants, null, null, amount, deadlineMs, why, firstTwin, identifiers, agent);
     }
 
     /// For the bank that answers for it.

@@ -47,6 +47,9 @@ public final class InstructionJson {
             "agent_member_id",
             "agent_other_id");
 
+    /// Four identifiers of 35 characters and a line feed. Form NFKC makes up to 18 characters of one.
+    private static final int MAX_IDENTIFIERS_LENGTH = 4 * (35 * 18 + 1);
+
     private InstructionJson() {}
 
     /// Reads a body, and throws [Invalid] if any element is wrong.
@@ -54,7 +57,7 @@ public final class InstructionJson {
         try (JsonParser parser = Bodies.parser(body)) {
             if (parser.nextToken() != JsonToken.START_ARRAY) throw new Invalid("malformed_json", "expected an array");
             var instructions = new ArrayList<Instruction>();
-            var fields = new Fields(FIELDS);
+            var fields = new Fields(FIELDS).allowing("identifiers", MAX_IDENTIFIERS_LENGTH);
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 if (instructions.size() == Orders.MAX_ELEMENTS) {
                     throw new Invalid(413, "too_many_elements", "at most " + Orders.MAX_ELEMENTS + " elements");
@@ -124,9 +127,7 @@ public final class InstructionJson {
         if (instruction.obstacle() != null)
             json.writeStringProperty("obstacle", instruction.obstacle().label());
         if (instruction.firstTwin() != null) json.writeStringProperty("first_twin", "" + instruction.firstTwin());
-        if (!instruction.identifiers().isEmpty() && instruction.identifiers().length() <= Fields.MAX_TEXT_LENGTH) {
-            json.writeStringProperty("identifiers", instruction.identifiers());
-        }
+        if (!instruction.identifiers().isEmpty()) json.writeStringProperty("identifiers", instruction.identifiers());
         write(json, instruction.variants());
         if (instruction.agent() instanceof Agent(String bic, String memberId, String otherId)) {
             json.writeStringProperty("agent_bic", bic);

@@ -34,7 +34,12 @@ import org.jspecify.annotations.Nullable;
 /// @param nanoTime the clock that timeouts run by
 /// @param executor runs the work that is too much for the gateway's loop
 public record Settler(
-        Gateway gateway, SaltKeys keys, Inheritance inheritance, LongSupplier nanoTime, Executor executor) {
+        Gateway gateway,
+        SaltKeys keys,
+        Inheritance inheritance,
+        UnsealedTransfers unsealed,
+        LongSupplier nanoTime,
+        Executor executor) {
     /// Pending: the id was taken by an operation that never reached the ledger.
     private static final String ID_FREED = "id_freed";
 
@@ -48,7 +53,7 @@ public record Settler(
         ALL,
         PERMANENT;
 
-        private boolean submits(Instruction instruction) {
+        public boolean submits(Instruction instruction) {
             Obstacle obstacle = instruction.obstacle();
             if (obstacle == null || obstacle.isPermanent()) return true;
             return this == ALL && obstacle.canReject() && obstacle != Obstacle.UNKNOWN_PAYER_BANK;
@@ -67,7 +72,9 @@ public record Settler(
         var register = new AgentRegister(ledger, inheritance);
         return register.guarded(instructions, rejecting::submits)
                 .thenCompose(own -> new UnsealedTwins(ledger, own).guarded(rejecting::submits))
-                .thenCompose(guarded -> new Twins(guarded, turn, round).settle())
+                .thenCompose(own ->
+                        new MovedTwins(unsealed, own, rejecting::submits).guarded(gateway, ledger::timeLeft, executor))
+                .thenCompose(guarded -> new Twins(guarded.instructions(), guarded.cleared(), turn, round).settle())
                 .thenApply(all -> all.stream().map(register::explained).toList())
                 .exceptionallyAsync(
                         failure -> Collections.nCopies(instructions.size(), unavailable(failure)), executor);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Twins {
     private static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
     private static final Settlement NOT_SENT = Settlement.uncertified(Status.PENDING, "not_sent");
+    private static final Settlement SEARCHING = Settlement.uncertified(Status.PENDING, "searching");
 
     interface Round {
         CompletableFuture<List<Settlement>> settle(List<Instruction> instructions, @Nullable Turn turn);
@@ -37,19 +38,26 @@ final class Twins {
     }
 
     private final List<Instruction> instructions;
+    private final int cleared;
     private final @Nullable Turn turn;
     private final Round round;
     private final Map<UUID, Owner> owners = new HashMap<>();
     private final List<Settlement> settlements = new ArrayList<>();
 
-    Twins(List<Instruction> instructions, @Nullable Turn turn, Round round) {
+    /// @param cleared how many to settle. The rest wait for the search for [MovedTwins]
+    Twins(List<Instruction> instructions, int cleared, @Nullable Turn turn, Round round) {
         this.instructions = instructions;
+        this.cleared = cleared;
         this.turn = turn;
         this.round = round;
     }
 
     CompletableFuture<List<Settlement>> settle() {
         int first = settlements.size();
+        if (first == cleared && first < instructions.size()) {
+            settlements.addAll(Collections.nCopies(instructions.size() - first, SEARCHING));
+            return completedFuture(settlements);
+        }
         int end = endOfRound(first);
         List<Instruction> some = instructions.subList(first, end);
         return round.settle(some.stream().map(this::guarded).toList(), turnOf(end))
@@ -66,12 +74,12 @@ final class Twins {
 
     private int endOfRound(int first) {
         var inDoubt = new HashSet<UUID>();
-        for (int i = first; i < instructions.size(); i++) {
+        for (int i = first; i < cleared; i++) {
             Instruction next = instructions.get(i);
             if (next.isFirstTwin()) inDoubt.add(next.id());
             else if (inDoubt.contains(next.firstTwin())) return i;
         }
-        return instructions.size();
+        return cleared;
     }
 
     private Instruction guarded(Instruction next) {

@@ -9,20 +9,28 @@ import tools.jackson.core.JsonToken;
 /// The fields of one flat JSON object, read straight from the token stream and reused for the next object.
 /// A field that is unknown, repeated or of the wrong type makes the object [Invalid]: it is never ignored.
 public final class Fields {
-    public static final int MAX_TEXT_LENGTH = 256;
-
+    private static final int MAX_TEXT_LENGTH = 256;
     private static final int MAX_DIGITS = 18;
     private static final List<String> FLAGS = List.of("linked", "listed");
 
     private final List<String> names;
     private final @Nullable JsonToken[] kinds;
     private final @Nullable String[] texts;
+    private final int[] maxLengths;
     private @Nullable Invalid fault;
 
     public Fields(List<String> names) {
         this.names = names;
         this.kinds = new JsonToken[names.size()];
         this.texts = new String[names.size()];
+        this.maxLengths = new int[names.size()];
+        Arrays.fill(maxLengths, MAX_TEXT_LENGTH);
+    }
+
+    /// Lets one field have a longer text than the others.
+    public Fields allowing(String name, int maxLength) {
+        maxLengths[names.indexOf(name)] = maxLength;
+        return this;
     }
 
     /// Consumes the value at which the parser stands, whatever it is.
@@ -47,7 +55,7 @@ public final class Fields {
     private void keep(int slot, JsonToken kind, JsonParser parser) {
         kinds[slot] = kind;
         boolean hasText = kind == JsonToken.VALUE_STRING || kind == JsonToken.VALUE_NUMBER_INT;
-        if (hasText && parser.getStringLength() <= MAX_TEXT_LENGTH) {
+        if (hasText && parser.getStringLength() <= maxLengths[slot]) {
             texts[slot] = parser.getString();
         }
     }
@@ -79,7 +87,8 @@ public final class Fields {
         if (text != null) return text;
         if (!has(name)) throw new Invalid("missing_field", "'" + name + "' is missing");
         throw new Invalid(
-                "wrong_type", "'" + name + "' must be a string of at most " + MAX_TEXT_LENGTH + " characters");
+                "wrong_type",
+                "'" + name + "' must be a string of at most " + maxLengths[names.indexOf(name)] + " characters");
     }
 
     /// A whole number of up to 18 digits, without a sign.

@@ -758,7 +758,7 @@ components:
           description: If its message has others with no UETR and the same identifiers, the id of the first. Send that one earlier in the same request, with the obstacle paid_by_another_bank if it is not this bank's.
         identifiers:
           type: string
-          description: If its id is the first that is derived from them, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two.
+          description: If its id is the first that is derived from them, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two. Without them, it and its twins are invalid, with the reason identifiers_missing, if release 1.0.0 may have paid them under another id.
         other_contents:
           type: string
           pattern: "^([0-9a-f]{64}){1,4}$"

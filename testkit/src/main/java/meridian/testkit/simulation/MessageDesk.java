@@ -20,6 +20,7 @@ import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.UnsealedTransfers;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
@@ -58,7 +59,13 @@ record MessageDesk(World world, int bank) {
                             Await.DEFAULT);
         }
         gateway.process().run(() -> {
-            var _ = new Settler(gateway.core(), KEYS, Inheritance.NONE, world.scheduler()::nowNanos, Runnable::run)
+            var _ = new Settler(
+                            gateway.core(),
+                            KEYS,
+                            Inheritance.NONE,
+                            UnsealedTransfers.NONE,
+                            world.scheduler()::nowNanos,
+                            Runnable::run)
                     .settle(instructions, Settler.Rejecting.ALL, null, Await.DEFAULT, timeout)
                     // A step of its own, since a future would swallow a failed check.
                     .whenComplete((settlements, failure) -> world.scheduler().after(Duration.ZERO, () -> {

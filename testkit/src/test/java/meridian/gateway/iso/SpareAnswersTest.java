@@ -42,6 +42,7 @@ class SpareAnswersTest {
                                 spare.core(),
                                 keys,
                                 Inheritance.NONE,
+                                UnsealedTransfers.NONE,
                                 () -> consortium.now().toNanos(),
                                 Runnable::run)
                         .settle(

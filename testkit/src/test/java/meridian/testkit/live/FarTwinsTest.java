@@ -1,0 +1,70 @@
+package meridian.testkit.live;
+
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.live.UnsealedTransfersTest.twin;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Release 1.0.0 has paid 7.00 from each of several accounts, by a twin far behind an unused first id.
+/// `scripts/make-twins-fixture` has their places and messages.
+class FarTwinsTest extends LiveMessages {
+    @Override
+    LiveCluster open() throws Exception {
+        return LiveCluster.reopen(unpack(Path.of("src/test/fixtures/1.0.0-twins.zip")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"far, B01-1", "farther, B01-2", "last, B01-3"})
+    void oneIsNotPaidAgainUnderTheFirstIdThoughAStandingOrderIs(String messageId, String from) throws Exception {
+        assertEquals("RJCT AM05", submitAt(1, messageId, twin(from, "7")));
+        assertEquals("99993.00", cluster.balance(from), "paid again");
+
+        assertEquals("ACSC", submitAt(1, messageId + " next month", twin(from, "7")));
+        assertEquals("99986.00", cluster.balance(from));
+    }
+
+    @Test
+    void norIsOneWhoseIdentifiersGrowWhenTheyAreNormalised() throws Exception {
+        assertEquals("RJCT AM05", submitAt(1, "&#xFDFA;".repeat(35), twin("B01-4", "7")));
+        assertEquals("99993.00", cluster.balance("B01-4"));
+    }
+
+    @Test
+    void norIsOneWhosePayeeHasMoved() throws Exception {
+        list("account,payee,B02-9");
+
+        assertEquals("RJCT AM05", submitAt(1, "listed", twin("B01-6", "7").replace("B02-3", "payee")));
+        assertEquals("99993.00", cluster.balance("B01-6"));
+    }
+
+    @Test
+    void norIsOneThatComesInALaterRequestThanTheFirstTwin() throws Exception {
+        assertEquals("RJCT AM05", submitAt(10_100, "two requests", twin("B01-7", "7")));
+        assertEquals("99993.00", cluster.balance("B01-7"));
+    }
+
+    @Test
+    void oneThatIsStillInItsPlaceReplaysAndItsEqualsArePaid() throws Exception {
+        String[] twins = Collections.nCopies(40, twin("B01-5", "7")).toArray(String[]::new);
+
+        assertEquals(Collections.nCopies(40, "ACSC"), statuses(reportOn(pacs008("whole", twins))));
+        assertEquals("99720.00", cluster.balance("B01-5"));
+    }
+
+    /// Returns the status of a twin that has others before it.
+    private String submitAt(int place, String messageId, String twin) throws Exception {
+        var twins = new ArrayList<>(Collections.nCopies(place - 1, twin("B01-9", "0.01")));
+        twins.add(twin);
+        String report = reportOn(pacs008(messageId, twins.toArray(String[]::new)));
+        String status = "<TxInfAndSts>";
+        return statuses(report.substring(0, report.indexOf(status)) + report.substring(report.lastIndexOf(status)))
+                .getFirst();
+    }
+}
