@@ -38,7 +38,7 @@ const bankSchema = z.strictObject({
 });
 
 const genesisSchema = z.strictObject({
-  format: z.enum(["meridian-genesis/1", "meridian-genesis/2"]),
+  format: z.enum(["meridian-genesis/1", "meridian-genesis/2", "meridian-genesis/3"]),
   hash: hexOf(32),
   rules_version: unsignedOf(16n).optional(),
   currency: z.string(),
@@ -55,8 +55,8 @@ export function parseGenesis(json: string): Genesis {
   const rules = file.rules_version;
   check((rules === undefined) === (file.format === "meridian-genesis/1"), "rules_version does not fit the format");
   const content = encodeGenesis({ ...file, banks });
-  const hash =
-    rules === undefined ? hashUnder("genesis/1", content) : hashUnder("genesis/2", join(unsigned(2, rules), content));
+  const purpose = file.format.replace("meridian-", "");
+  const hash = hashUnder(purpose, rules === undefined ? content : join(unsigned(2, rules), content));
   check(hash.equals(file.hash), "the genesis does not match its hash");
   return {
     hash,

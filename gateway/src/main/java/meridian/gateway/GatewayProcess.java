@@ -39,6 +39,7 @@ import meridian.gateway.iso.FirstMarks;
 import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.UpgradeFiles;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.ObjectStore;
@@ -114,17 +115,17 @@ public final class GatewayProcess implements AutoCloseable {
         var host = resources.add(new GatewayHost());
         resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
 
-        var inheritances = new HashMap<HostedBank, Inheritance>();
         Supplier<Directory> whole = () -> orRefuse(() -> directory.whenRead(known.roster()));
         for (HostedBank bank : settings.banks())
-            inheritances.put(bank, Inheritance.in(data.resolve(bank.bank()), whole));
+            new UpgradeFiles(data.resolve(bank.bank())).prepare(bank.spare(), whole);
 
         var opening = new ArrayList<Future<Map<Token, Caller>>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
-                Inheritance inheritance = requireNonNull(inheritances.get(bank));
-                Tenant tenant = admit(
-                        bank, host.open(config), directory, inheritance, requireNonNull(saltKeys.get(bank)), metrics);
+                HostedGateway hosted = host.open(config);
+                Inheritance inheritance = new UpgradeFiles(data.resolve(bank.bank())).inheritance();
+                Tenant tenant =
+                        admit(bank, hosted, directory, inheritance, requireNonNull(saltKeys.get(bank)), metrics);
                 var own = new LinkedHashMap<Token, Caller>();
                 for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
                 api.serve(own);

@@ -24,6 +24,7 @@ import meridian.cli.consortium.OwnPorts;
 import meridian.client.ClientSettings;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
+import meridian.gateway.iso.UpgradeFiles;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
@@ -127,7 +128,10 @@ record BankGateways(Cluster cluster, String bank) {
         announce(count);
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
-        FolderStore.passNotesOn(GatewaySettings.read(cluster.settingsOf(writer)).data(), cluster.folderOf(spare));
+        Path writersData = GatewaySettings.read(cluster.settingsOf(writer)).data();
+        FolderStore.passNotesOn(writersData, cluster.folderOf(spare));
+        new UpgradeFiles(writersData.resolve(bank))
+                .passOnTo(cluster.folderOf(spare).resolve("data", bank));
         save(spare, settings);
         save(
                 cluster.gateways(),

@@ -216,6 +216,11 @@ public final class Gateway implements Receiver {
         return read(minHeight, timeout, (floor, deadline) -> engine.reads.usedAmong(ids, floor, deadline));
     }
 
+    /// The same, though it may miss ids that are still open. So it needs no writer, and a suspended bank can ask.
+    public CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, Duration timeout) {
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.certifiedAmong(ids, floor, deadline));
+    }
+
     /// The proven version of a certified block's header. Release 1.0.0 made its blocks in version 1.
     public CompletableFuture<Integer> blockVersion(long height, Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.blockVersion(height, deadline)));

@@ -174,6 +174,11 @@ final class Reads {
     private CompletableFuture<BitSet> usedAmongOnce(List<UUID> ids, long minHeight, long deadlineNanos) {
         if (tenure.seeksWriter())
             return spare.usedAmong(ids, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
+        return certifiedAmong(ids, minHeight, deadlineNanos);
+    }
+
+    /// The same by what this gateway knows, whether or not it writes.
+    CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Supplier<CompletableFuture<BitSet>> attempt =
                     () -> usedAmong(ids, head.proof.state().head());

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -24,8 +25,10 @@ import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Settler.Rejecting;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Waivers;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
+import meridian.gateway.json.Vocabulary;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
@@ -48,6 +51,15 @@ final class IsoRoutes {
                 Set.of("await", "timeout_ms", "label", "after"),
                 IsoRoutes::payTranslated);
         api.add("POST", "/v1/directory/reload", Set.of(), IsoRoutes::reload);
+        api.add("POST", "/v1/waivers/{id}", Set.of(), IsoRoutes::waive);
+    }
+
+    private static CompletionStage<Response> waive(Call call) {
+        call.request().requireNoBody();
+        UUID id = Vocabulary.id(call.request().pathParameter("id"));
+        return call.answer(
+                Waivers.give(id, call.gateway()).thenApply(_ -> Json.object().put("waived", id.toString())),
+                json -> Response.json(200, json));
     }
 
     private static CompletionStage<Response> pay(Call call) {

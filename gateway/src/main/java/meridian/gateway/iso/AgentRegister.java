@@ -60,16 +60,18 @@ final class AgentRegister {
             if (fixed == null) open.add(agent);
             else results.put(agent, ledger.isCalled(fixed) ? Claims.Result.WON : Claims.Result.LOST);
         }
-        return ledger.knownAmong(open.stream().map(Claims::victoryOf).toList()).thenCompose(victories -> {
-            var left = new ArrayList<Agent>();
-            for (Agent agent : open) {
-                if (victories.contains(Claims.victoryOf(agent))) results.put(agent, Claims.Result.WON);
-                else left.add(agent);
-            }
-            return left.isEmpty()
-                    ? CompletableFuture.allOf()
-                    : claim(left, agent -> Boolean.TRUE.equals(isWanted.get(agent)));
-        });
+        return ledger.notes()
+                .knownAmong(open.stream().map(Claims::victoryOf).toList())
+                .thenCompose(victories -> {
+                    var left = new ArrayList<Agent>();
+                    for (Agent agent : open) {
+                        if (victories.contains(Claims.victoryOf(agent))) results.put(agent, Claims.Result.WON);
+                        else left.add(agent);
+                    }
+                    return left.isEmpty()
+                            ? CompletableFuture.allOf()
+                            : claim(left, agent -> Boolean.TRUE.equals(isWanted.get(agent)));
+                });
     }
 
     /// A bank that had an agent before the upgrade claims it for a mere question too, since it answers for what it

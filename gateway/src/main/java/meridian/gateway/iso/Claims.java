@@ -2,7 +2,6 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
-import static java.util.stream.Collectors.toSet;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.protocol.operation.AccountId;
@@ -80,18 +80,27 @@ final class Claims {
         this.results = results;
     }
 
-    /// The id that a bank cancels once it has won. Its tests count only until then, as a close race leaves two marks.
+    /// What a bank notes once it has won. Its tests count only until then, as a close race leaves two marks.
     static UUID victoryOf(Agent agent) {
         return Mark.claiming(agent).id("won");
     }
 
-    /// The agents whose mark this bank has tried to open. That may stand in the way of every other bank.
+    /// The agents whose mark this bank has opened, which stands in the way of every other bank. An opening may have
+    /// been declined, so its id only says where to look.
     static CompletableFuture<Set<Agent>> begunAmong(List<Agent> agents, LedgerCalls ledger) {
         Function<Agent, UUID> opening = agent -> Mark.claiming(agent).id(OPEN);
         return ledger.usedAmong(agents.stream().map(opening).toList(), LedgerCalls.ANY_HEIGHT)
-                .thenApply(used -> agents.stream()
-                        .filter(agent -> used.contains(opening.apply(agent)))
-                        .collect(toSet()));
+                .thenCompose(used -> {
+                    Set<Agent> begun = ConcurrentHashMap.newKeySet();
+                    return CompletableFuture.allOf(agents.stream()
+                                    .filter(agent -> used.contains(opening.apply(agent)))
+                                    .map(agent -> ledger.hasOpened(Mark.claiming(agent))
+                                            .thenAccept(isOpen -> {
+                                                if (isOpen) begun.add(agent);
+                                            }))
+                                    .toArray(CompletableFuture<?>[]::new))
+                            .thenApply(_ -> begun);
+                });
     }
 
     CompletableFuture<Void> make(List<Agent> agents) {
@@ -144,9 +153,8 @@ final class Claims {
     private CompletableFuture<Void> finish(Roster tested, List<Agent> agents) {
         return ledger.confirmedRoster().thenCompose(now -> {
             if (now.banks().size() > tested.banks().size()) return makeAmong(now, agents);
-            return ledger.certified(agents.stream()
-                            .map(agent -> new Operation.Cancel(victoryOf(agent)))
-                            .toList())
+            return ledger.notes()
+                    .make(agents.stream().map(Claims::victoryOf).toList())
                     .thenAccept(_ -> agents.forEach(agent -> results.put(agent, Result.WON)));
         });
     }
@@ -156,19 +164,20 @@ final class Claims {
         List<Bank> others = ledger.othersIn(roster);
         List<UUID> waivers = others.stream()
                 .filter(Bank::suspended)
-                .flatMap(other -> agents.stream().map(agent -> waiverOf(other, agent)))
+                .flatMap(other -> agents.stream().map(agent -> Notes.ofWaiver(waiverOf(other, agent))))
                 .toList();
-        return ledger.usedAmong(waivers, LedgerCalls.NEWEST)
+        return ledger.notes()
+                .among(waivers, LedgerCalls.NEWEST)
                 .thenApply(given -> agents.stream()
                         .distinct()
                         .collect(toMap(
                                 agent -> agent,
                                 agent -> others.stream()
-                                        .filter(other -> !given.contains(waiverOf(other, agent)))
+                                        .filter(other -> !given.contains(Notes.ofWaiver(waiverOf(other, agent))))
                                         .toList())));
     }
 
-    /// The id that a bank cancels to say that another's marks of one agent are false. Those of others may be true.
+    /// By this an operator says that another's marks of one agent are false. Those of others may be true.
     private static UUID waiverOf(Bank other, Agent agent) {
         return new Mark("false", agent).id("waiver " + other.name());
     }
@@ -237,14 +246,14 @@ final class Claims {
 
     private Result judge(Agent agent, Tests tests, List<Answer> answers) {
         if (answers.stream().anyMatch(Mark::foundItsPayerClosed)) closed.add(tests.payer);
-        if (answers.stream().anyMatch(Mark::isAboutThePayer)) return Result.BLOCKED;
-        Result result = Result.WON;
-        for (int i = 0; i < answers.size(); i++) {
-            if (Mark.foundNone(answers.get(i))) continue;
-            if (!answers.get(i).replayed()) logLoss(agent, tests.rivals.get(i % tests.rivals.size()));
-            result = Result.LOST;
-        }
-        return result;
+        if (answers.stream().anyMatch(Mark::isInconclusive)) return Result.BLOCKED;
+        List<Bank> inTheWay = IntStream.range(0, answers.size())
+                .filter(i -> !Mark.foundNone(answers.get(i)))
+                .mapToObj(i -> tests.rivals.get(i % tests.rivals.size()))
+                .distinct()
+                .toList();
+        inTheWay.forEach(rival -> logLoss(agent, rival));
+        return inTheWay.isEmpty() ? Result.WON : Result.LOST;
     }
 
     private static void logLoss(Agent agent, Bank rival) {
@@ -252,7 +261,7 @@ final class Claims {
                 Level.WARNING,
                 rival.name() + " has marked the debtor's " + agent
                         + ", so it may have paid that agent's messages. Only if"
-                        + " that mark is false and the bank is suspended, cancel the id " + waiverOf(rival, agent)
-                        + " to disregard it");
+                        + " that mark is false and the bank is suspended, disregard it by 'gateway waive' with the id "
+                        + waiverOf(rival, agent));
     }
 }

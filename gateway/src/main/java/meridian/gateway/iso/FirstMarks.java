@@ -7,16 +7,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import meridian.client.Await;
 import meridian.client.GatewayState;
+import meridian.client.GatewayStatus;
 import meridian.client.core.Gateway;
 import meridian.protocol.roster.Bank;
 
-/// The [Mark]s that a bank makes unasked, as soon as this gateway is its writer: its [Inheritance], on which
+/// The [Mark]s that a bank makes unasked, as soon as it can write: its [Inheritance], on which
 /// other banks rely, and if it is no founder, the [Claims] to its own name and BIC, before another can take them.
 public record FirstMarks(Gateway gateway, Inheritance inheritance) {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+
+    /// So long a gateway stands by before it asks its writer, which it would depose if that were only starting.
+    private static final int LOOKS_AS_A_SPARE = 30;
 
     /// Each such attempt leaves declined operations on the ledger.
     private static final Duration AFTER_A_DECLINE = Duration.ofMinutes(1);
@@ -24,40 +26,40 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     /// Returns at once, and goes on until they are made or the gateway stops.
     public void makeSoon() {
         countBanks();
-        make();
+        make(0);
     }
 
     /// A spare or a suspended bank can still see who has joined by now.
     private void countBanks() {
         if (hasEnded() || !inheritance.lacksRoster()) return;
-        var _ = calls().confirmedRoster()
+        var _ = LedgerCalls.inBackground(gateway)
+                .confirmedRoster()
                 .thenAccept(inheritance::banksAtUpgrade)
                 .whenComplete((_, _) -> after(LOOK_AGAIN, this::countBanks));
     }
 
-    private void make() {
+    /// The writer may lack the note of the upgrade, so a spare that has it marks through that one.
+    private void make(int looks) {
         if (hasEnded() || (isFounder() && inheritance.equals(Inheritance.NONE))) return;
-        if (gateway.status().state() != GatewayState.WRITING) {
-            after(LOOK_AGAIN, this::make);
+        GatewayStatus now = gateway.status();
+        boolean standsBy = inheritance.hasNote() && now.canPay();
+        if (now.state() != GatewayState.WRITING && !(standsBy && looks >= LOOKS_AS_A_SPARE)) {
+            after(LOOK_AGAIN, () -> make(Math.min(looks + 1, LOOKS_AS_A_SPARE)));
             return;
         }
-        LedgerCalls ledger = calls();
+        LedgerCalls ledger = LedgerCalls.inBackground(gateway);
         var _ = inheritance
                 .recorded(ledger)
                 .thenCompose(isRecorded -> isRecorded && !isFounder() ? claimOwn(ledger) : completedFuture(isRecorded))
                 .whenComplete((isDone, failure) -> {
-                    if (failure != null) after(LOOK_AGAIN, this::make);
-                    else if (!isDone) after(AFTER_A_DECLINE, this::make);
+                    if (failure != null) after(LOOK_AGAIN, () -> make(0));
+                    else if (!isDone) after(AFTER_A_DECLINE, () -> make(0));
                 });
     }
 
     private boolean hasEnded() {
         GatewayState state = gateway.status().state();
         return state == GatewayState.STOPPED || state == GatewayState.HALTED;
-    }
-
-    private LedgerCalls calls() {
-        return new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
     }
 
     private boolean isFounder() {

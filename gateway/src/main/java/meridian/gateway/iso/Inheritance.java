@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,68 +13,45 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
-import meridian.transport.process.FolderLock;
-import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
 /// Releases before 3.0.0 made no [Claims], and paid at whichever bank the directory gave. So at the upgrade each bank
-/// puts its directory's agents on the ledger, once: a [Mark] for each identifier that has stood for it, and a cancelled
-/// id for each that has stood for another bank, which may never run a gateway again. Both defeat a claim.
+/// puts its directory's agents on the ledger, once: a [Mark] for each identifier that has stood for it, and one of its
+/// [Notes] for each that has stood for another bank, which may never run a gateway again. Both defeat a claim.
 /// They come from its [UpgradeNote], however late that is. Until then, it is one of the others' [LateBanks].
 public final class Inheritance {
     /// Of a gateway that no earlier release has run.
-    public static final Inheritance NONE = new Inheritance(null, null);
+    public static final Inheritance NONE = new Inheritance(null, null, "");
+
+    /// What a bank notes last.
+    static final UUID RECORDED = Mark.inherited(Agent.withBic("")).id("recorded");
 
     private static final System.Logger LOG = System.getLogger(Inheritance.class.getName());
-    private static final String INDEX = "index";
-    private static final String NOTE = "upgraded";
-    private static final UUID RECORDED = Mark.inherited(Agent.withBic("")).id("recorded");
     private static final String HERE = "here";
     private static final String ELSEWHERE = "elsewhere";
 
     private final @Nullable Path file;
-
-    /// Null too if the file is damaged.
+    private final String ifNoNote;
     private volatile @Nullable UpgradeNote note;
+    private CompletableFuture<Boolean> recording = completedFuture(false);
 
     /// An identifier, and a bank that it has stood for.
     record Listing(Agent identifier, String bank) {}
 
-    private Inheritance(@Nullable Path file, @Nullable UpgradeNote note) {
+    /// @param ifNoNote what the operator is told while the bank cannot mark its agents for lack of a note
+    Inheritance(@Nullable Path file, @Nullable UpgradeNote note, String ifNoNote) {
         this.file = file;
         this.note = note;
+        this.ifNoNote = ifNoNote;
     }
 
-    /// Call it before the bank's data folder is opened, which hides who wrote it. This release marks a folder
-    /// before it makes an index there. An operator asks for a new note by an empty file.
-    ///
-    /// @param directory is asked only at the upgrade, and may take its time
-    public static Inheritance in(Path folder, Supplier<Directory> directory) {
-        Path file = folder.resolve(NOTE);
-        try {
-            boolean isOld = Files.exists(folder.resolve(INDEX)) && !Files.exists(folder.resolve(FolderLock.FORMAT));
-            if (!isOld && !Files.exists(file)) return NONE;
-            UpgradeNote note = Files.exists(file) ? UpgradeNote.read(file) : null;
-            if (isOld || Files.size(file) == 0) {
-                // A start may have failed after its note, and the earlier release may have run again since.
-                Stream<Listing> earlier = note == null ? Stream.empty() : note.rows().stream();
-                note = new UpgradeNote(
-                        Stream.concat(earlier, directory.get().listings().stream())
-                                .distinct()
-                                .toList(),
-                        UpgradeNote.UNCOUNTED);
-                note.keepIn(file);
-            }
-            return new Inheritance(file, note);
-        } catch (IOException e) {
-            throw new StartupException("bad_data_folder", "cannot use " + folder + ": " + e);
-        }
+    boolean hasNote() {
+        return note != null;
     }
 
     boolean lacksRoster() {
@@ -99,14 +75,23 @@ public final class Inheritance {
         return confirmed.banks().stream().limit(known.bankCount()).toList();
     }
 
-    /// False while the bank may open no more accounts, or its note is damaged.
+    /// False while the bank may open no more accounts, or this gateway lacks its note.
     CompletableFuture<Boolean> recorded(LedgerCalls ledger) {
-        if (file == null) return completedFuture(true);
-        return ledger.knownAmong(List.of(RECORDED)).thenCompose(used -> {
-            if (used.contains(RECORDED)) return completedFuture(true);
+        return file == null ? completedFuture(true) : ledger.awaiting(this::recording);
+    }
+
+    /// All who ask share one attempt, since it may take hundreds of thousands of operations.
+    private synchronized CompletableFuture<Boolean> recording(LedgerCalls ledger) {
+        if (recording.isDone()) recording = recordUnlessDone(ledger);
+        return recording;
+    }
+
+    private CompletableFuture<Boolean> recordUnlessDone(LedgerCalls ledger) {
+        return ledger.notes().knownAmong(List.of(RECORDED)).thenCompose(made -> {
+            if (made.contains(RECORDED)) return completedFuture(true);
             UpgradeNote known = note;
             if (known != null) return ledger.confirmedRoster().thenCompose(roster -> record(known, roster, ledger));
-            LOG.log(Level.ERROR, file + " is damaged; empty it, and restart with the directory of the upgrade");
+            LOG.log(Level.ERROR, ifNoNote);
             return completedFuture(false);
         });
     }
@@ -116,8 +101,7 @@ public final class Inheritance {
         var listings = new ArrayList<>(rows);
         for (Bank bank : banks) {
             if (bank.bic() != null) listings.add(new Listing(Agent.withBic(bank.bic()), bank.name()));
-            if (!ledger.founders().hasBank(bank.index()))
-                listings.add(new Listing(Agent.withMemberId(bank.name()), bank.name()));
+            if (!ledger.isFounder(bank)) listings.add(new Listing(Agent.withMemberId(bank.name()), bank.name()));
         }
         return listings;
     }
@@ -126,27 +110,26 @@ public final class Inheritance {
         List<Bank> banks = banksAtUpgrade(roster);
         List<Listing> listings = withBanks(known.rows(), banks, ledger);
         String name = roster.bank(ledger.bank()).name();
-        Stream<Operation> places = listings.stream()
-                .map(each -> new Operation.Cancel(
-                        Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE)));
-        List<Operation> notes = Stream.concat(LateBanks.awaiting(banks, ledger), places)
+        Stream<UUID> places = listings.stream()
+                .map(each -> Mark.inherited(each.identifier).id(each.bank.equals(name) ? HERE : ELSEWHERE));
+        List<UUID> notes = Stream.concat(LateBanks.awaiting(banks, ledger), places)
                 .distinct()
                 .toList();
-        List<Mark> own = listings.stream()
-                .filter(each -> each.bank.equals(name))
-                .map(each -> Mark.inherited(each.identifier))
+        Stream<Mark> agents =
+                listings.stream().filter(each -> each.bank.equals(name)).map(each -> Mark.inherited(each.identifier));
+        List<Mark> own = Stream.concat(LateBanks.joinedAmong(banks, ledger), agents)
                 .distinct()
                 .toList();
-        return ledger.certified(notes)
+        return ledger.notes()
+                .make(notes)
                 .thenCompose(_ -> openAll(own, ledger))
                 .thenCompose(areOpen -> areOpen ? openAll(List.of(LateBanks.RECORDED), ledger) : completedFuture(false))
                 .thenCompose(areOpen -> {
                     if (areOpen) {
-                        return ledger.certified(List.of(new Operation.Cancel(RECORDED)))
-                                .thenApply(_ -> {
-                                    LOG.log(Level.INFO, name + " has marked the agents that it had before the upgrade");
-                                    return true;
-                                });
+                        return ledger.notes().make(List.of(RECORDED)).thenApply(_ -> {
+                            LOG.log(Level.INFO, name + " has marked the agents that it had before the upgrade");
+                            return true;
+                        });
                     }
                     LOG.log(
                             Level.ERROR,
@@ -168,14 +151,14 @@ public final class Inheritance {
                 .thenApply(List::isEmpty);
     }
 
-    /// Returns those for which the bank had no room.
+    /// Returns those for which the bank had no room, or whose id was taken.
     private static CompletableFuture<List<Mark>> open(List<Mark> marks, String salt, LedgerCalls ledger) {
         List<Operation> openings = marks.stream()
                 .map(mark -> mark.opening(mark.id("open" + salt), ledger.bank()))
                 .toList();
         return ledger.certified(openings)
                 .thenApply(answers -> IntStream.range(0, marks.size())
-                        .filter(i -> answers.get(i).reason().equals("quota_exceeded"))
+                        .filter(i -> Mark.failedToOpen(answers.get(i)))
                         .mapToObj(marks::get)
                         .toList());
     }
@@ -194,7 +177,8 @@ public final class Inheritance {
             List<Agent> agents, String step, LedgerCalls ledger, long minHeight) {
         Function<Agent, Stream<UUID>> ids =
                 agent -> Mark.inheritedBy(agent).stream().map(mark -> mark.id(step));
-        return ledger.usedAmong(agents.stream().flatMap(ids).toList(), minHeight)
+        return ledger.notes()
+                .among(agents.stream().flatMap(ids).toList(), minHeight)
                 .thenApply(used -> agents.stream()
                         .filter(agent -> ids.apply(agent).anyMatch(used::contains))
                         .collect(toSet()));

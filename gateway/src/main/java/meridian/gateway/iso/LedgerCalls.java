@@ -4,18 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Lookup;
+import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.Operation;
@@ -33,6 +38,7 @@ final class LedgerCalls {
     static final long NEWEST = 0;
 
     private static final int IDS_AT_ONCE = 8192;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final LongSupplier nanoTime;
     private final Executor executor;
@@ -49,12 +55,40 @@ final class LedgerCalls {
         deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
     }
 
+    /// For work that belongs to no request.
+    static LedgerCalls inBackground(Gateway gateway) {
+        return new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
+    }
+
+    /// Waits until the deadline at most for work that goes on in the background.
+    <T> CompletableFuture<T> awaiting(Function<LedgerCalls, CompletableFuture<T>> work) {
+        return work.apply(inBackground(gateway))
+                .thenApply(Optional::of)
+                .completeOnTimeout(Optional.empty(), timeLeft().toNanos(), TimeUnit.NANOSECONDS)
+                .thenApplyAsync(
+                        done -> done.orElseThrow(() -> new UnavailableException("the register of agents is busy")),
+                        executor);
+    }
+
+    Notes notes() {
+        return new Notes(this);
+    }
+
     int bank() {
         return gateway.bank();
     }
 
     Roster founders() {
         return gateway.genesis().roster();
+    }
+
+    /// Whether a release that claimed no agents may have run this ledger.
+    boolean predatesClaims() {
+        return gateway.genesis().admitsEarlierReleases();
+    }
+
+    boolean isFounder(Bank bank) {
+        return founders().hasBank(bank.index());
     }
 
     List<Bank> othersIn(Roster roster) {
@@ -82,7 +116,7 @@ final class LedgerCalls {
         return gateway.confirmRoster(timeLeft()).thenApplyAsync(roster -> roster, executor);
     }
 
-    /// Submits operations in this order, and fails unless each gets a certified outcome.
+    /// Submits operations in this order, and fails unless each gets a certified outcome, or another has its id.
     CompletableFuture<List<Answer>> certified(List<? extends Operation> operations) {
         var all = new ArrayList<Answer>(operations.size());
         CompletableFuture<Void> done = CompletableFuture.allOf();
@@ -99,7 +133,7 @@ final class LedgerCalls {
     }
 
     private static Answer requireCertified(Answer answer) {
-        if (answer.status().isCertified()) return answer;
+        if (answer.status().isCertified() || answer.status() == Status.CONFLICT) return answer;
         throw new UnavailableException("the register of agents could not be written");
     }
 
@@ -120,8 +154,7 @@ final class LedgerCalls {
         CompletableFuture<Set<UUID>> all = completedFuture(new HashSet<>());
         for (int first = 0; first < ids.size(); first += IDS_AT_ONCE) {
             List<UUID> some = ids.subList(first, Math.min(first + IDS_AT_ONCE, ids.size()));
-            all = all.thenCompose(used -> gateway.withOwnFloor()
-                    .usedAmong(some, minHeight, timeLeft())
+            all = all.thenCompose(used -> usedPositions(some, minHeight)
                     .thenApplyAsync(
                             positions -> {
                                 positions.stream().forEach(position -> used.add(some.get(position)));
@@ -130,6 +163,19 @@ final class LedgerCalls {
                             executor));
         }
         return all;
+    }
+
+    /// A suspended bank may have no writer to ask, and cannot get one.
+    private CompletableFuture<BitSet> usedPositions(List<UUID> ids, long minHeight) {
+        Gateway reader = gateway.withOwnFloor();
+        return isSuspended()
+                ? reader.certifiedAmong(ids, minHeight, timeLeft())
+                : reader.usedAmong(ids, minHeight, timeLeft());
+    }
+
+    CompletableFuture<Boolean> hasOpened(Mark mark) {
+        return gateway.balance(mark.accountAt(bank()), NEWEST, timeLeft())
+                .thenApplyAsync(proof -> proof.state().isPresent(), executor);
     }
 
     CompletableFuture<Lookup> lookup(UUID id) {

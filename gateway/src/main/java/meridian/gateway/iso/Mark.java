@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.client.Answer;
+import meridian.client.Status;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -67,8 +68,18 @@ record Mark(String meaning, Agent agent) {
     }
 
     /// Such a test says nothing of its payee.
-    static boolean isAboutThePayer(Answer test) {
-        return test.reason().equals("unknown_payer") || test.reason().startsWith("payer_");
+    static boolean isInconclusive(Answer test) {
+        return lostItsId(test)
+                || test.reason().equals("unknown_payer")
+                || test.reason().startsWith("payer_");
+    }
+
+    static boolean failedToOpen(Answer opening) {
+        return lostItsId(opening) || opening.reason().equals("quota_exceeded");
+    }
+
+    private static boolean lostItsId(Answer answer) {
+        return answer.status() == Status.CONFLICT || answer.status() == Status.CANCELLED;
     }
 
     /// The id of an operation about it, which every gateway of a bank derives alike.

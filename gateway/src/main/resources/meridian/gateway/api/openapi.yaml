@@ -372,6 +372,18 @@ paths:
             application/json:
               schema: { type: object, properties: { identifiers: { type: integer }, changes: { type: integer } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/waivers/{id}:
+    post:
+      operationId: waive
+      summary: Stop waiting for a bank's marks of debtors' agents, or disregard a false one, for good
+      description: The gateway's log gives the id. If that bank did pay for the agent, its messages can be paid again.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string, format: uuid } }
+      responses:
+        "200":
+          description: The waiver is certified.
+          content: { application/json: { schema: { type: object, properties: { waived: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/keys/reload:
     post:
       operationId: reloadKeys

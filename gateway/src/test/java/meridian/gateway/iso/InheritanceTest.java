@@ -2,9 +2,12 @@ package meridian.gateway.iso;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,12 +39,36 @@ class InheritanceTest {
     @Test
     void theNoteKeepsTheDirectoryOfEveryStartUntilTheFolderIsUpgraded() throws IOException {
         Files.createFile(folder.resolve("index"));
-        start("FAILED");
-        start("OLD");
+        prepare("FAILED", false);
+        prepare("OLD", false);
         FolderLock.acquire(folder).upgraded().close();
         start("LATER");
 
         assertEquals(List.of("FAILED", "OLD"), noted());
+    }
+
+    @Test
+    void aCopyInAnOldFolderStaysAsItIs() throws IOException {
+        Path file = Files.createFile(folder.resolve("upgraded"));
+        start("OLD").banksAtUpgrade(roster());
+        byte[] copy = Files.readAllBytes(file);
+        Files.createFile(folder.resolve("index"));
+
+        start("LATER");
+        assertArrayEquals(copy, Files.readAllBytes(file));
+    }
+
+    @Test
+    void aSparesOwnNoteCountsOnlyOnceItIsRenamed() throws IOException {
+        Files.createFile(folder.resolve("index"));
+        prepare("OLD", true);
+        FolderLock.acquire(folder).upgraded().close();
+        assertFalse(start("LATER").hasNote());
+        assertNotEquals(Inheritance.NONE, start("LATER"));
+
+        Files.move(folder.resolve("upgraded-as-spare"), folder.resolve("upgraded"));
+        assertTrue(start("LATER").hasNote());
+        assertEquals(List.of("OLD"), noted());
     }
 
     @Test
@@ -68,14 +95,19 @@ class InheritanceTest {
         assertEquals(List.of("OLD"), noted());
     }
 
-    /// With a directory that has this member id.
     private Inheritance start(String member) throws IOException {
+        prepare(member, false);
+        return new UpgradeFiles(folder).inheritance();
+    }
+
+    /// What a start does before it opens the folder, with a directory that has this member id.
+    private void prepare(String member, boolean isSpare) throws IOException {
         Roster roster = roster();
         String rows = "type,identifier,target\nmember," + member + ","
                 + roster.bank(0).name() + "\n";
         Path file = Files.writeString(folder.resolve(Directory.NAME), rows);
-        return Inheritance.in(
-                folder, () -> DirectoryFile.open(file, folder, roster).whenRead(roster));
+        new UpgradeFiles(folder)
+                .prepare(isSpare, () -> DirectoryFile.open(file, folder, roster).whenRead(roster));
     }
 
     private List<String> noted() throws IOException {

@@ -32,12 +32,15 @@ public final class Genesis implements Writable {
     /// The version of the rules on which a new ledger is founded.
     public static final int LATEST_RULES = 2;
 
-    private static final String FORMAT = "meridian-genesis/2";
-    /// Names no version of the rules, and so founds a ledger on the first.
-    private static final String FIRST_FORMAT = "meridian-genesis/1";
+    private static final String FORMAT = "meridian-genesis/";
+
+    /// Format 1 names no version of the rules, and so founds a ledger on the first. Format 3 differs from format 2 only
+    /// in its number and its hash.
+    private static final int LATEST_FORMAT = 3;
 
     private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
 
+    private final int format;
     private final int rulesVersion;
     private final String currency;
     private final int decimals;
@@ -47,8 +50,20 @@ public final class Genesis implements Writable {
     private final Hash hash;
 
     /// Banks take their indexes, and core nodes their seats, in the order of the banks' names. So everyone who
-    /// holds the same descriptions builds the same genesis, in whatever order they came.
+    /// holds the same descriptions builds the same genesis, in whatever order they came. It has the oldest format
+    /// that fits its rules.
     public Genesis(
+            int rulesVersion,
+            String currency,
+            int decimals,
+            OpeningState opening,
+            Parameters parameters,
+            List<BankDescription> founders) {
+        this(rulesVersion == 1 ? 1 : 2, rulesVersion, currency, decimals, opening, parameters, founders);
+    }
+
+    private Genesis(
+            int format,
             int rulesVersion,
             String currency,
             int decimals,
@@ -57,13 +72,14 @@ public final class Genesis implements Writable {
             List<BankDescription> founders) {
         require(CURRENCY.matcher(currency).matches(), "a currency is three capitals, such as EUR");
         require(decimals >= 0 && decimals <= MAX_DECIMALS, "a currency has 0 to " + MAX_DECIMALS + " decimals");
+        this.format = format;
         this.rulesVersion = rulesVersion;
         this.currency = currency;
         this.decimals = decimals;
         this.opening = opening;
         this.founders = inIndexOrder(founders);
         this.roster = foundingRoster(this.founders, parameters);
-        this.hash = Sha256.of(rulesVersion == 1 ? "genesis/1" : "genesis/2", this);
+        this.hash = Sha256.of("genesis/" + format, this);
     }
 
     /// Builds the genesis in a ceremony, checking every signature and key.
@@ -75,7 +91,7 @@ public final class Genesis implements Writable {
             List<SignedDescription> banks,
             SignatureScheme scheme) {
         var founders = banks.stream().map(bank -> bank.verified(scheme)).toList();
-        var genesis = new Genesis(LATEST_RULES, currency, decimals, opening, parameters, founders);
+        var genesis = new Genesis(LATEST_FORMAT, LATEST_RULES, currency, decimals, opening, parameters, founders);
         genesis.roster.keys().forEach(key -> require(scheme.isValidKey(key), key + " is not a usable key"));
         for (BankDescription founder : founders) {
             require(
@@ -108,6 +124,11 @@ public final class Genesis implements Writable {
         return rulesVersion;
     }
 
+    /// Whether a release before 3.0.0 can read it, and so may have run its ledger.
+    public boolean admitsEarlierReleases() {
+        return format < 3;
+    }
+
     public String currency() {
         return currency;
     }
@@ -137,8 +158,13 @@ public final class Genesis implements Writable {
 
     public static Genesis fromJson(byte[] bytes) {
         var json = Json.parse(bytes);
-        boolean first = FIRST_FORMAT.equals(json.path("format").stringValue(""));
-        if (!first) Json.requireFormat(json, FORMAT);
+        int format = switch (json.path("format").stringValue("")) {
+            case FORMAT + 1 -> 1;
+            case FORMAT + 2 -> 2;
+            default -> LATEST_FORMAT;
+        };
+        Json.requireFormat(json, FORMAT + format);
+        boolean first = format == 1;
         require(!first || !json.has("rules_version"), "unknown field 'rules_version'");
         Json.allowOnly(
                 json, "format", "hash", "rules_version", "currency", "decimals", "opening", "parameters", "banks");
@@ -146,6 +172,7 @@ public final class Genesis implements Writable {
         var parameters = new TreeMap<String, Long>();
         set.propertyNames().forEach(name -> parameters.put(name, Json.integer(set, name)));
         var genesis = new Genesis(
+                format,
                 first ? 1 : Json.integer(json, "rules_version", 2, 0xffff),
                 Json.text(json, "currency"),
                 Json.integer(json, "decimals", 0, MAX_DECIMALS),
@@ -159,9 +186,7 @@ public final class Genesis implements Writable {
     }
 
     public byte[] toJson() {
-        var json = Json.object()
-                .put("format", rulesVersion == 1 ? FIRST_FORMAT : FORMAT)
-                .put("hash", hash.toString());
+        var json = Json.object().put("format", FORMAT + format).put("hash", hash.toString());
         if (rulesVersion > 1) json.put("rules_version", rulesVersion);
         json.put("currency", currency).put("decimals", decimals).set("opening", opening.toJson());
         var parameters = json.putObject("parameters");

@@ -10,10 +10,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import meridian.testkit.KnownBug;
-import meridian.testkit.TestPorts;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -37,8 +39,10 @@ class AgentMarksTest extends LiveMessages {
                 "ACSC", submit("021000021", "B01", payment(member("021000021") + "<Othr><Id>bank:B01</Id></Othr>")));
 
         enact("suspend B04");
+        long before = timesLogged(WAIVER);
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
-        cluster.run("cancel B01", WAIVER).succeeded();
+        LiveCluster.eventually("a resend logs the waiver too", () -> timesLogged(WAIVER) > before);
+        cluster.run("gateway waive B01", WAIVER).succeeded();
         enact("reinstate B04");
         assertEquals("PDNG ask_former_bank", submit("021000021", "B01", held));
         enact("suspend B04");
@@ -90,8 +94,32 @@ class AgentMarksTest extends LiveMessages {
         assertEquals("PDNG agent_not_registered", submit("NEW", "B02", waiting));
 
         enact("set accounts_per_bank 20000000");
+        Callable<String> call = () -> send("B02", randomUUID(), "B01-2", memberId("NEW"));
+        try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            callers.invokeAll(Collections.nCopies(16, call));
+        }
         assertEquals("ACSC", submit("NEW", "B02", waiting));
+        assertEquals(1, timesLogged("B02 has marked the agents"), "calls share one marking");
         assertEquals("PDNG debtor_moved", submit("OLD", "B03", payment(member("OLD"))));
+    }
+
+    @Test
+    void aClaimThatHadNoRoomIsNotTakenUpByAQuestion() throws Exception {
+        assertEquals("ACSC", submit("FIRST", "B01", payment(member("FIRST"))));
+        enact("set accounts_per_bank 100");
+        String payment = payment(member("MISLISTED"));
+        assertEquals("PDNG agent_not_registered", submit("MISLISTED", "B01", payment));
+        enact("set accounts_per_bank 20000000");
+
+        String question = """
+                [{"id":"%s","content":"%s","obstacle":"foreign_account"%s}]
+                """.formatted(randomUUID(), "ab".repeat(32), memberId("MISLISTED"));
+        assertSays(
+                "foreign_account",
+                cluster.post("B01", "/v1/pacs.008/transactions?timeout_ms=50000", question)
+                        .json()
+                        .toString());
+        assertEquals("ACSC", submit("MISLISTED", "B04", payment));
     }
 
     /// It comes last, since five banks need a fourth approval.
@@ -99,20 +127,7 @@ class AgentMarksTest extends LiveMessages {
     @Order(Integer.MAX_VALUE)
     void aBankThatJoinsClaimsItsNameUnaskedAndIsARivalLikeAnyOther() throws Exception {
         Path oak = dir.resolve("Oak");
-        int port = TestPorts.freeBase();
-        runIn(oak, "genesis describe --bank Oak --node watcher-Oak=127.0.0.1:" + port);
-        enact("admit " + oak.resolve("Oak.bank.json"));
-        cluster.run("roster export", dir.resolve("roster.json")).succeeded();
-        runIn(
-                oak,
-                "genesis join --genesis %s --opening-balances %s --roster %s --gateway-port %d"
-                        .formatted(
-                                cluster.files().genesisFile(),
-                                cluster.files().dir().resolve("opening.balances"),
-                                dir.resolve("roster.json"),
-                                port + 2));
-
-        try (var joined = LiveCluster.reopen(oak)) {
+        try (var joined = join("Oak", admit("Oak"))) {
             LiveCluster.eventually(
                     "Oak has its mark",
                     () -> joined.run("balance Oak-165712533384875").exitCode() == 0);
@@ -127,10 +142,6 @@ class AgentMarksTest extends LiveMessages {
             String message = pacs008("joined", transaction(randomUUID(), "Oak-1", "B02-1", "1"));
             assertEquals(List.of("RJCT AC02"), statusesWithReasons(reportOn(joined, message)));
         }
-    }
-
-    private static void runIn(Path folder, String words) throws Exception {
-        Launcher.run((Object[]) (words + " --dir " + folder).split(" ", -1)).succeeded();
     }
 
     private static String payment(String agent) {

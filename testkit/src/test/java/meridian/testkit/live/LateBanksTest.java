@@ -3,9 +3,6 @@ package meridian.testkit.live;
 import static java.util.UUID.randomUUID;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -19,7 +16,7 @@ class LateBanksTest extends LiveMessages {
     /// The id by which a bank stops waiting for B04, as in `docs/formats/gateway.md`.
     private static final String WAIVER = "6d61726b-7321-fa48-95eb-a061def1445f";
 
-    private static final String WAITS = "bank_not_upgraded: B04; waive by cancel " + WAIVER;
+    private static final String WAITS = "bank_not_upgraded: B04; waiver " + WAIVER;
 
     private final UUID paid = randomUUID();
 
@@ -27,11 +24,7 @@ class LateBanksTest extends LiveMessages {
     void payAndUpgradeTheOthers() throws Exception {
         assertSays("applied", send("B04", paid, "B02-2", ""));
         upgrade("member,STAYED,B01", "B01", "B02", "B03");
-        Path log = cluster.files().dir().resolve("gateway-1/log");
-        for (String bank : List.of("B01", "B02", "B03")) {
-            LiveCluster.eventually(
-                    bank + " has marked", () -> Files.readString(log).contains(bank + " has marked the agents"));
-        }
+        awaitMarksOf("B01", "B02", "B03");
     }
 
     @Test
@@ -48,7 +41,9 @@ class LateBanksTest extends LiveMessages {
     void aBankCanStopWaitingForOneThatNeverRunsAGateway() throws Exception {
         UUID id = randomUUID();
         assertSays(WAITS, send("B03", id, "B02-4", memberId("OTHER")));
-        cluster.run("cancel B03", WAIVER).succeeded();
+        assertEquals(403, cluster.post("B03", "/v1/waivers/" + WAIVER, "").code());
+        cluster.run("gateway waive B03", randomUUID()).failedWith("no waiver");
+        cluster.run("gateway waive B03", WAIVER).succeeded();
         LiveCluster.eventually(
                 "B03 pays", () -> send("B03", id, "B02-4", memberId("OTHER")).contains("applied"));
     }

@@ -11,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import meridian.gateway.json.Vocabulary;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
 import meridian.testkit.TestPorts;
 import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +76,43 @@ abstract class LiveMessages {
         cluster.run("enact", proposal).succeeded();
     }
 
-    void admit(String bank) throws Exception {
-        Path own = dir.resolve(bank);
-        String node = "watcher-" + bank + "=127.0.0.1:" + TestPorts.freeBase();
-        Launcher.run("genesis", "describe", "--bank", bank, "--node", node, "--dir", own)
+    void awaitMarksOf(String... banks) throws Exception {
+        for (String bank : banks)
+            LiveCluster.eventually(bank + " has marked", () -> timesLogged(bank + " has marked the agents") > 0);
+    }
+
+    long timesLogged(String words) throws IOException {
+        return Files.readAllLines(cluster.files().dir().resolve("gateway-1/log")).stream()
+                .filter(line -> line.contains(words))
+                .count();
+    }
+
+    /// Returns the port of its watcher.
+    int admit(String bank, String... moreApprovers) throws Exception {
+        int port = TestPorts.freeBase();
+        runAt(bank, "genesis describe --bank %s --node watcher-%s=127.0.0.1:%d".formatted(bank, bank, port));
+        enact("admit " + dir.resolve(bank, bank + ".bank.json"), moreApprovers);
+        return port;
+    }
+
+    /// Starts the processes of a bank that has been admitted.
+    LiveCluster join(String bank, int watchersPort) throws Exception {
+        Path roster = dir.resolve(bank + "-roster.json");
+        cluster.run("roster export", roster).succeeded();
+        runAt(
+                bank,
+                "genesis join --genesis %s --opening-balances %s --roster %s --gateway-port %d"
+                        .formatted(
+                                cluster.files().genesisFile(),
+                                cluster.files().dir().resolve("opening.balances"),
+                                roster,
+                                watchersPort + 2));
+        return LiveCluster.reopen(dir.resolve(bank));
+    }
+
+    private void runAt(String bank, String words) throws Exception {
+        Launcher.run((Object[]) (words + " --dir " + dir.resolve(bank)).split(" ", -1))
                 .succeeded();
-        enact("admit " + own.resolve(bank + ".bank.json"));
     }
 
     String reportOn(String message) throws Exception {
@@ -97,16 +131,36 @@ abstract class LiveMessages {
     ///
     /// @param agent its fields, each behind a comma
     String send(String bank, UUID id, String to, String agent) throws Exception {
+        return send(cluster, bank, id, to, agent);
+    }
+
+    static String send(LiveCluster at, String bank, UUID id, String to, String agent) throws Exception {
         String body = """
                 [{"id":"%s","content":"%s","from":"%s-1","to":"%s","amount":"1.00"%s}]
                 """.formatted(id, "ab".repeat(32), bank, to, agent);
-        return cluster.post(bank, "/v1/pacs.008/transactions?timeout_ms=50000", body)
+        return at.post(bank, "/v1/pacs.008/transactions?timeout_ms=50000", body)
                 .json()
                 .toString();
     }
 
     static String memberId(String id) {
         return ",\"agent_member_id\":\"" + id + '"';
+    }
+
+    /// As `docs/formats/gateway.md` derives it, for an agent that has only a member id.
+    static UUID registerId(String meaning, String member, String step) {
+        Hash hash = Sha256.of(
+                "pacs.008-agent/1",
+                out -> out.text(meaning).text("").text(member).text("").text(step));
+        return Vocabulary.reserved(new UUID(hash.a(), (hash.b() & ~(1L << 62)) | Long.MIN_VALUE));
+    }
+
+    static UUID waiverOf(String lateBank) {
+        return registerId("recorded", "", "heard " + lateBank);
+    }
+
+    static String waitsFor(String lateBank) {
+        return "bank_not_upgraded: " + lateBank + "; waiver " + waiverOf(lateBank);
     }
 
     static void assertSays(String word, String answer) {
