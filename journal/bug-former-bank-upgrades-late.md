@@ -22,5 +22,4 @@ new agent adds a declined opening, a declined transfer for each such bank, and a
 **Not chosen.** Making every claim wait would also cover an agent that had moved before the upgrade, if the former bank still has its row. But one absent bank would then stop every payment that a directory maps, at
 all banks, and 2.0.0 would have paid that resend again too. Ending the wait at a suspension would give up the very case that needs it.
 
-**What remains.** A bank that has never upgraded a folder does not wait, since nothing tells it that the ledger is older than this release: the genesis is the same. Another bank's
-mark could tell it, but then one liar could hold back every new agent on a new ledger. The file `upgraded` in its data folder makes it wait.
+A bank that has never upgraded a folder [waits too](bug-joined-bank-does-not-wait.md).

@@ -18,5 +18,4 @@ Banks keep their index, name and BIC, so their number fixes the rest. A damaged 
 
 **Cost.** At that one start a gateway serves nothing until it has indexed a large directory, and does not start if that has a mistake.
 
-**What remains.** A gateway's upgrade is its own first start. A spare that is first started after the directory has changed, and writes before its bank has marked anything, marks that directory unless it was
-given a copy of the note. A suspended bank can put nothing on the ledger, so the old one is only on the other gateway's disk. A bank whose gateway is first started after another has joined waits for that one until it waives it.
+**What remains.** A gateway's upgrade is its own first start. A spare's therefore [no longer counts](bug-copied-note-takes-a-later-directory.md). A bank whose gateway is first started after another has joined waits for that one until it waives it.

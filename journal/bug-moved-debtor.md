@@ -34,7 +34,7 @@ the bank that holds the agent. `verify-message` and statements go by the receipt
    confirmed after its own opening came after that opening, or they would have been declined for the payer. A was in that
    roster, since it had opened an account. An account never ceases to exist, and a closed or frozen one gives another
    reason than `unknown_payee`. So B lost.
-4. A victory is a cancelled id of the bank, so a spare, a wiped gateway and a restored one all learn it from the ledger.
+4. A victory is [a note](bug-reserved-id-speaks-for-the-bank.md) in the ids of the bank, so a spare, a wiped gateway and a restored one all learn it from the ledger.
 5. Within one bank, the id is used once.
 
 It assumes that the banks that settle run this code, that none disregards a true mark, and that a caller of `/v1/pacs.008/transactions` names the agent, as
@@ -43,7 +43,7 @@ It assumes that the banks that settle run this code, that none disregards a true
 ## What earlier releases paid
 
 They made no claims. Their directories could not override a bank's name or its BIC in the roster, so step 2 holds for a founder's name,
-and for its BIC unless that has changed. It does not hold for a bank that [joined](bug-joined-banks-name-not-marked.md). For the rest, the only record outside the old blocks is the directories. So each bank's
+and for its BIC unless [another bank has it too](bug-shared-bic-pays-again.md). It does not hold for a bank that [joined](bug-joined-banks-name-not-marked.md). For the rest, the only record outside the old blocks is the directories. So each bank's
 gateway puts its own on the ledger at the upgrade (`Inheritance`), [as it was then](bug-late-bank-marks-a-later-directory.md) and with overridden rows: a public mark for each
 identifier that stood for it, and a private id for each that stood for another bank. Either defeats a claim. An agent with
 two banks is then settled by neither, and each still answers `ACSC` for what it has paid.
@@ -51,7 +51,7 @@ two banks is then settled by neither, and each still answers `ACSC` for what it 
 A bank claims no agent that is new to it [until the others have done so](bug-former-bank-upgrades-late.md). So an old message is safe if
 
 - the new bank's gateway upgraded its folder with the former row in its directory; or
-- the former bank's gateway upgrades its folder with that row, at any time, and the new bank upgraded its own before it listed the agent; or
+- the former bank's gateway upgrades its folder with that row, at any time, and the new bank did not list the agent at its own upgrade, or had none; or
 - the former bank's gateway has done so before the new bank claims.
 
 **Still open** is the case in which none holds, as when the agent moved under 2.0.0 and every directory has forgotten it
@@ -75,6 +75,15 @@ whether B01 has used X, which is in B01's index and in the old blocks. These cur
 | Hold back every agent that does not name its bank | Every program that relies on the directory stops, on every upgraded ledger and for ever |
 
 So it is a cost and no impossibility, and none of these was built. An operator can look for an id by `export transfers`, at a node that has kept those blocks.
+
+Three narrower cases are the same two pasts, as the new bank sees them:
+
+- The agent moved before the upgrade, only the former bank kept the row, and that bank has yet to mark. Until it does, its row is on its own disk alone. Holding T back means
+  holding back every agent that the new bank has always had, for as long as any one bank is suspended or runs no gateway.
+- An operator has waived the former bank, which is that operator's word that the second past is the true one.
+- The former bank rejected T under an earlier release, and the row is lost. Read "rejected" for "paid" above. Where the row was kept, its mark stops the new bank as it does after a payment.
+
+In the first and the last, the release that the ledger ran before would have paid as well.
 
 **Test.** `OneBankPerMessageTest`, `UpgradedDebtorsTest`, `LateBanksTest`, `AgentMarksTest`, `MovedDebtorsTest`, `AgentTest`, `HeldIdsTest` and `IsoApiTest`.
 

@@ -18,7 +18,7 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
 
     /// So long a gateway stands by before it asks its writer, which it would depose if that were only starting.
-    private static final int LOOKS_AS_A_SPARE = 30;
+    private static final Duration AS_A_SPARE = Duration.ofSeconds(15);
 
     /// Each such attempt leaves declined operations on the ledger.
     private static final Duration AFTER_A_DECLINE = Duration.ofMinutes(1);
@@ -26,7 +26,8 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     /// Returns at once, and goes on until they are made or the gateway stops.
     public void makeSoon() {
         countBanks();
-        make(0);
+        make();
+        after(AS_A_SPARE, this::markAsSpare);
     }
 
     /// A spare or a suspended bank can still see who has joined by now.
@@ -39,12 +40,25 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     }
 
     /// The writer may lack the note of the upgrade, so a spare that has it marks through that one.
-    private void make(int looks) {
-        if (hasEnded() || (isFounder() && inheritance.equals(Inheritance.NONE))) return;
+    private void markAsSpare() {
+        if (hasEnded() || !inheritance.hasNote()) return;
+        LedgerCalls ledger = LedgerCalls.inBackground(gateway);
+        var _ = gateway.certifiedAmong(List.of(Inheritance.RECORDED), LedgerCalls.NEWEST, ledger.timeLeft())
+                .thenCompose(used -> used.isEmpty() && standsBy() ? inheritance.recorded(ledger) : completedFuture(!used.isEmpty()))
+                .whenComplete((isDone, failure) -> {
+                    if (failure != null || !isDone) after(AS_A_SPARE, this::markAsSpare);
+                });
+    }
+
+    private boolean standsBy() {
         GatewayStatus now = gateway.status();
-        boolean standsBy = inheritance.hasNote() && now.canPay();
-        if (now.state() != GatewayState.WRITING && !(standsBy && looks >= LOOKS_AS_A_SPARE)) {
-            after(LOOK_AGAIN, () -> make(Math.min(looks + 1, LOOKS_AS_A_SPARE)));
+        return now.canPay() && now.state() != GatewayState.WRITING;
+    }
+
+    private void make() {
+        if (hasEnded() || (isFounder() && inheritance.equals(Inheritance.NONE))) return;
+        if (gateway.status().state() != GatewayState.WRITING) {
+            after(LOOK_AGAIN, this::make);
             return;
         }
         LedgerCalls ledger = LedgerCalls.inBackground(gateway);
@@ -52,8 +66,8 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
                 .recorded(ledger)
                 .thenCompose(isRecorded -> isRecorded && !isFounder() ? claimOwn(ledger) : completedFuture(isRecorded))
                 .whenComplete((isDone, failure) -> {
-                    if (failure != null) after(LOOK_AGAIN, () -> make(0));
-                    else if (!isDone) after(AFTER_A_DECLINE, () -> make(0));
+                    if (failure != null) after(LOOK_AGAIN, this::make);
+                    else if (!isDone) after(AFTER_A_DECLINE, this::make);
                 });
     }
 

@@ -101,6 +101,10 @@ final class LedgerCalls {
         return named != null && named.index() == bank();
     }
 
+    boolean sharesBicOf(Agent agent) {
+        return agent.restsOnSharedBic(founders(), gateway.roster());
+    }
+
     boolean knowsOf(String bank) {
         return gateway.roster().bankNamed(bank) != null;
     }
@@ -139,7 +143,7 @@ final class LedgerCalls {
 
     /// The used ones, though a spare may miss the latest. A single id that this gateway knows needs no node.
     CompletableFuture<Set<UUID>> knownAmong(List<UUID> ids) {
-        if (ids.size() != 1) return usedAmong(ids, ANY_HEIGHT);
+        if (ids.size() != 1 || isSuspended()) return usedAmong(ids, ANY_HEIGHT);
         return gateway.known(ids.getFirst(), timeLeft())
                 .thenComposeAsync(
                         known -> known.isPresent() ? completedFuture(Set.copyOf(ids)) : usedAmong(ids, ANY_HEIGHT),

@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -28,7 +31,8 @@ record Notes(LedgerCalls ledger) {
 
     CompletableFuture<Void> make(List<UUID> notes) {
         if (notes.isEmpty()) return CompletableFuture.allOf();
-        return heldByOthers(notes).thenCompose(held -> make(nextOf(held)));
+        return ledger.certified(notes.stream().map(Notes::noting).toList())
+                .thenCompose(answers -> make(nextOf(inConflict(notes, answers::get))));
     }
 
     /// Those that have been made.
@@ -54,15 +58,22 @@ record Notes(LedgerCalls ledger) {
                                         .collect(toSet()))));
     }
 
-    /// Makes a note of each id that is unused. For one that is used, the gateway's index answers.
+    /// The gateway's index answers for these used ids. A plain cancel goes ahead of each, so that asking makes no note
+    /// if an id was only open, and has become free again.
     private CompletableFuture<Set<UUID>> heldByOthers(List<UUID> ids) {
-        return ledger.certified(ids.stream()
-                        .map(id -> new Operation.Cancel(id, OF_THE_REGISTER))
-                        .toList())
-                .thenApply(answers -> IntStream.range(0, ids.size())
-                        .filter(i -> answers.get(i).status() == Status.CONFLICT)
-                        .mapToObj(ids::get)
-                        .collect(toSet()));
+        return ledger.certified(ids.stream().flatMap(id -> Stream.of(new Operation.Cancel(id), noting(id))).toList())
+                .thenApply(answers -> inConflict(ids, i -> answers.get(2 * i + 1)));
+    }
+
+    private static Operation noting(UUID id) {
+        return new Operation.Cancel(id, OF_THE_REGISTER);
+    }
+
+    private static Set<UUID> inConflict(List<UUID> ids, IntFunction<Answer> answers) {
+        return IntStream.range(0, ids.size())
+                .filter(i -> answers.apply(i).status() == Status.CONFLICT)
+                .mapToObj(ids::get)
+                .collect(toSet());
     }
 
     private static List<UUID> nextOf(Collection<UUID> ids) {

@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,23 +33,31 @@ class AgentTest {
         """)
     void onlyWhatNoDirectoryOrLaterBankCanChangeFixesABank(String bic, String memberId, String otherId, String bank)
             throws IOException {
-        Roster vector = Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
-                .roster();
-        String first = vector.bank(0).name();
-        var second = new Bank(
-                1,
-                vector.bank(1).name(),
-                "TESTDEFF",
-                List.of(),
-                List.of(),
-                vector.bank(1).governanceKey(),
-                null,
-                false,
-                false);
+        Roster founders = withBic(vector(), 1);
+        String first = founders.bank(0).name();
 
         var agent = new Agent(bic, memberId.replace("$0", first), otherId.replace("$0", first));
         assertEquals(
-                bank.replace("$0", first).replace("$1", second.name()),
-                String.valueOf(agent.bankFixedBy(vector.with(second))));
+                bank.replace("$0", first).replace("$1", founders.bank(1).name()),
+                String.valueOf(agent.bankFixedBy(founders)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TESTDEFF, 42, true", "TESTDEFF, bank:Oak, false", "SAVEDEFF, 42, false", "'', 42, false"})
+    void aBicOfTwoBanksIsNeithers(String bic, String memberId, boolean isNeithers) throws IOException {
+        Roster founders = withBic(vector(), 1);
+        var agent = new Agent(bic, memberId, "");
+
+        assertFalse(agent.restsOnSharedBic(founders, founders));
+        assertEquals(isNeithers, agent.restsOnSharedBic(founders, withBic(founders, 2)));
+    }
+
+    private static Roster withBic(Roster roster, int index) {
+        Bank bank = roster.bank(index);
+        return roster.with(new Bank(index, bank.name(), "TESTDEFF", List.of(), List.of(), bank.governanceKey(), null, false, false));
+    }
+
+    private static Roster vector() throws IOException {
+        return Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json"))).roster();
     }
 }
