@@ -42,7 +42,9 @@ public final class GatewayCommand extends CommandGroup {
         String bank = "";
 
         BankGateways open() throws IOException {
-            return new BankGateways(dir.open(), bank);
+            Cluster cluster = dir.open();
+            bank = cluster.ownBank(bank);
+            return new BankGateways(cluster, bank);
         }
     }
 

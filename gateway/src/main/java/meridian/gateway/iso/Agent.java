@@ -56,7 +56,10 @@ public record Agent(String bic, String memberId, String otherId) {
     /// Whether nothing but a BIC of several banks would fix its bank. Earlier releases admitted such banks, and paid at
     /// whichever the member id gave.
     boolean restsOnSharedBic(Roster genesis, Roster now) {
-        return now.banks().stream().filter(bank -> Names.isSameBic(bank.bic(), bic)).count() > 1
+        return now.banks().stream()
+                                .filter(bank -> Names.isSameBic(bank.bic(), bic))
+                                .count()
+                        > 1
                 && new Agent("", memberId, otherId).bankFixedBy(genesis) == null;
     }
 }

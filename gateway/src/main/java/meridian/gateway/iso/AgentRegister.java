@@ -58,7 +58,10 @@ final class AgentRegister {
         for (Agent agent : isWanted.keySet()) {
             String fixed = agent.bankFixedBy(ledger.founders());
             if (fixed == null) open.add(agent);
-            else results.put(agent, ledger.isCalled(fixed) && !ledger.sharesBicOf(agent) ? Claims.Result.WON : Claims.Result.LOST);
+            else
+                results.put(
+                        agent,
+                        ledger.isCalled(fixed) && !ledger.sharesBicOf(agent) ? Claims.Result.WON : Claims.Result.LOST);
         }
         return ledger.notes()
                 .knownAmong(open.stream().map(Claims::victoryOf).toList())

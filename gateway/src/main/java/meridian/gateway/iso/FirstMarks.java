@@ -44,7 +44,8 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
         if (hasEnded() || !inheritance.hasNote()) return;
         LedgerCalls ledger = LedgerCalls.inBackground(gateway);
         var _ = gateway.certifiedAmong(List.of(Inheritance.RECORDED), LedgerCalls.NEWEST, ledger.timeLeft())
-                .thenCompose(used -> used.isEmpty() && standsBy() ? inheritance.recorded(ledger) : completedFuture(!used.isEmpty()))
+                .thenCompose(used ->
+                        used.isEmpty() && standsBy() ? inheritance.recorded(ledger) : completedFuture(!used.isEmpty()))
                 .whenComplete((isDone, failure) -> {
                     if (failure != null || !isDone) after(AS_A_SPARE, this::markAsSpare);
                 });

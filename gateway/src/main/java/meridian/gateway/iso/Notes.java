@@ -61,7 +61,9 @@ record Notes(LedgerCalls ledger) {
     /// The gateway's index answers for these used ids. A plain cancel goes ahead of each, so that asking makes no note
     /// if an id was only open, and has become free again.
     private CompletableFuture<Set<UUID>> heldByOthers(List<UUID> ids) {
-        return ledger.certified(ids.stream().flatMap(id -> Stream.of(new Operation.Cancel(id), noting(id))).toList())
+        return ledger.certified(ids.stream()
+                        .flatMap(id -> Stream.of(new Operation.Cancel(id), noting(id)))
+                        .toList())
                 .thenApply(answers -> inConflict(ids, i -> answers.get(2 * i + 1)));
     }
 

@@ -54,10 +54,12 @@ class AgentTest {
 
     private static Roster withBic(Roster roster, int index) {
         Bank bank = roster.bank(index);
-        return roster.with(new Bank(index, bank.name(), "TESTDEFF", List.of(), List.of(), bank.governanceKey(), null, false, false));
+        return roster.with(new Bank(
+                index, bank.name(), "TESTDEFF", List.of(), List.of(), bank.governanceKey(), null, false, false));
     }
 
     private static Roster vector() throws IOException {
-        return Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json"))).roster();
+        return Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")))
+                .roster();
     }
 }
