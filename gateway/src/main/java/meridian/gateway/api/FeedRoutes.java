@@ -1,13 +1,16 @@
 package meridian.gateway.api;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import meridian.client.Feed;
 import meridian.client.RestartedException;
 import meridian.protocol.operation.Operation;
@@ -19,7 +22,7 @@ import tools.jackson.core.JsonGenerator;
 
 /// The bank's debits and credits, and a receipt for each, also where another bank paid.
 final class FeedRoutes {
-    /// Longer pages are written off the connection's thread, as the caller takes them.
+    /// Longer pages are written in steps of so many, as the caller takes them.
     private static final int ENTRIES_WRITTEN_AT_ONCE = 256;
 
     private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(2);
@@ -40,10 +43,10 @@ final class FeedRoutes {
         int restarts = (int) call.request().queryNumber("restarts", 0, Integer.MAX_VALUE);
         var page = call.gateway().feed(fromHeight, fromIndex, restarts, call.minHeight(), call.readTimeout());
         return call.answer(page, feed -> {
-            var spelling = call.spelling();
+            var steps = stepsOf(feed, call.spelling());
             return feed.entries().size() <= ENTRIES_WRITTEN_AT_ONCE
-                    ? Response.json(200, json -> write(json, feed, spelling))
-                    : Response.jsonStream(json -> write(json, feed, spelling));
+                    ? Response.json(200, json -> steps.forEach(step -> step.accept(json)))
+                    : Response.jsonInSteps(call.request().thread(), steps);
         });
     }
 
@@ -110,14 +113,27 @@ final class FeedRoutes {
                 };
     }
 
-    private static void write(JsonGenerator json, Feed feed, Spelling spelling) {
+    private static List<Consumer<JsonGenerator>> stepsOf(Feed feed, Spelling spelling) {
+        var steps = new ArrayList<Consumer<JsonGenerator>>();
+        steps.add(json -> writeStart(json, feed));
+        feed.entries().stream()
+                .gather(Gatherers.windowFixed(ENTRIES_WRITTEN_AT_ONCE))
+                .forEach(entries -> steps.add(json -> write(json, entries, spelling)));
+        steps.add(json -> json.writeEndArray().writeEndObject());
+        return steps;
+    }
+
+    private static void writeStart(JsonGenerator json, Feed feed) {
         json.writeStartObject();
         // These come first, so that a reader can ask for the next page while it works on this one.
         json.writeNumberProperty("as_of", feed.asOf());
         json.writeNumberProperty("next_height", feed.throughHeight() + 1);
         json.writeNumberProperty("restarts", feed.restarts());
         json.writeArrayPropertyStart("entries");
-        for (FeedEntry entry : feed.entries()) {
+    }
+
+    private static void write(JsonGenerator json, List<FeedEntry> entries, Spelling spelling) {
+        for (FeedEntry entry : entries) {
             json.writeStartObject();
             json.writeNumberProperty("height", entry.height());
             json.writeNumberProperty("index", entry.index());
@@ -126,8 +142,6 @@ final class FeedRoutes {
             else writePosting(json, entry, spelling);
             json.writeEndObject();
         }
-        json.writeEndArray();
-        json.writeEndObject();
     }
 
     private static void writePosting(JsonGenerator json, FeedEntry entry, Spelling spelling) {

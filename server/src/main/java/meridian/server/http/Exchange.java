@@ -113,12 +113,12 @@ final class Exchange {
     }
 
     private CompletionStage<Response> run(Channel channel, Duration patience, Runnable onStarted) {
+        if (!isCostly() && !isLarge()) return Handler.start(handler, request);
+        request.setThread(party.workers());
         if (isCostly()) {
             return CompletableFuture.runAsync(() -> awaitTurn(channel, patience), Thread::startVirtualThread)
-                    .thenCompose(_ -> handler.handle(request));
+                    .thenComposeAsync(_ -> handler.handle(request), party.workers());
         }
-        if (!isLarge()) return Handler.start(handler, request);
-        request.setThread(party.workers());
         var started = new CompletableFuture<CompletionStage<Response>>();
         party.workers().execute(() -> startAtThePace(started, longestWait(patience)));
         return started.whenComplete((_, _) -> onStarted.run()).thenCompose(answer -> answer);

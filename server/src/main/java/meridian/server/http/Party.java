@@ -67,7 +67,7 @@ final class Party {
         return costlyCalls;
     }
 
-    /// For bodies that would hold up all the other connections of a socket thread.
+    /// For large bodies and costly calls, which would hold up all the other connections of a socket thread.
     Executor workers() {
         return workers;
     }

@@ -89,7 +89,7 @@ public final class Request {
     }
 
     /// Where to build the response. For a small request that is the connection's thread, which the response has to
-    /// pass through anyway. For a large one it is a thread of the caller's party.
+    /// pass through anyway. For a large or costly one it is a thread of the caller's party.
     public Executor thread() {
         return thread;
     }

@@ -8,8 +8,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -71,6 +74,22 @@ public record Response(int status, String contentType, Map<String, String> heade
     /// Runs `writer` later, as a [Stream].
     public static Response jsonStream(Consumer<JsonGenerator> writer) {
         return stream(JSON, out -> writeJson(out, writer));
+    }
+
+    /// A [Stream] that takes no more cores than `thread` has. Each step runs there and must not block, and the next
+    /// waits for the caller without holding it.
+    public static Response jsonInSteps(Executor thread, List<Consumer<JsonGenerator>> steps) {
+        return stream(JSON, out -> {
+            var made = new ByteArrayOutputStream();
+            try (JsonGenerator json = MAPPER.createGenerator(made)) {
+                for (Consumer<JsonGenerator> step : steps) {
+                    CompletableFuture.runAsync(() -> step.accept(json), thread).join();
+                    json.flush();
+                    made.writeTo(out);
+                    made.reset();
+                }
+            }
+        });
     }
 
     public Response withHeader(String name, String value) {

@@ -39,7 +39,8 @@ public final class Routes {
         }
 
         /// A handler whose work or answer can be far larger than its request. Each party has only a few such calls of
-        /// a route under way or unread, and the others wait for their turn.
+        /// a route under way or unread, and the others wait for their turn. It runs on one of its party's
+        /// few threads, and must not block either.
         static Handler costly(Handler handler) {
             return new Costly(handler);
         }

@@ -9,10 +9,12 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import meridian.protocol.roster.Address;
 import meridian.server.http.Routes.Handler;
 import meridian.server.process.Resources;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.core.JsonGenerator;
 
 /// What a request holds beside its body: its head, and time on a socket's thread.
 @Timeout(60)
@@ -147,6 +150,33 @@ class HeldByRequestsTest {
         started.acquire(Party.COSTLY_AT_ONCE);
 
         assertEquals(429, status(send(request("/page", "greedy", "", 0))));
+    }
+
+    @Test
+    void aPartysCostlyCallsAndTheirAnswersTakeOnlyItsOwnQuarterOfTheCores() throws Exception {
+        var busy = new AtomicInteger();
+        var mostBusy = new AtomicInteger();
+        Runnable work = () -> {
+            mostBusy.accumulateAndGet(busy.incrementAndGet(), Math::max);
+            threads.add(Thread.currentThread().getName().replaceAll("(-[0-9]+)+$", ""));
+            LockSupport.parkNanos(100_000);
+            busy.decrementAndGet();
+        };
+        routes.add(
+                "POST",
+                "/long",
+                _ -> Handler.costly(Handler.immediate(request -> {
+                    work.run();
+                    return Response.jsonInSteps(
+                            request.thread(),
+                            List.of(JsonGenerator::writeStartArray, _ -> work.run(), JsonGenerator::writeEndArray));
+                })));
+        String calls = request("/long", "greedy", "", 0).repeat(50);
+        for (int i = 1; i < Party.COSTLY_AT_ONCE; i++) send(calls);
+
+        assertEquals(50, count("\\[]", calls));
+        assertEquals(Set.of("http-B02"), Set.copyOf(threads));
+        assertTrue(mostBusy.get() <= Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
     }
 
     @Test
