@@ -59,6 +59,7 @@ final class BankChain {
     private long indexedNanos;
     private long indexedHeight;
     private boolean headSeen;
+    private long shownHeight;
     private ChainHead shownHead = ChainHead.EMPTY;
     private int unindexedOperations;
     private boolean pulling;
@@ -102,7 +103,16 @@ final class BankChain {
     /// The last opening that is known to have been applied, or null until the ledger has shown a head.
     @Nullable
     Hash lastOpening() {
-        if (!headSeen) return null;
+        return headSeen ? knownOpening() : null;
+    }
+
+    /// The ledger has no operation of an opening after the [#knownOpening] at this height or below.
+    long knownHeight() {
+        return Math.max(shownHeight, marker.height());
+    }
+
+    /// The last opening in this chain, or in a head that the ledger has shown.
+    Hash knownOpening() {
         return shownHead.sequence() > length()
                 ? shownHead.opening()
                 : marker.head().opening();
@@ -174,6 +184,7 @@ final class BankChain {
         voucher = null;
         knownLength = 0;
         headSeen = false;
+        shownHeight = 0;
         shownHead = ChainHead.EMPTY;
         unindexedOperations = 0;
         doubtedBelow = 0;
@@ -190,6 +201,7 @@ final class BankChain {
         voucher = null;
         knownLength = 0;
         headSeen = false;
+        shownHeight = 0;
         shownHead = ChainHead.EMPTY;
         doubtedBelow = length() == 0 ? 0 : lastHeight;
         if (isVoid) nothingCertifiedAbove(lastHeight);
@@ -216,6 +228,7 @@ final class BankChain {
         }
         if (sequence == length()) vouchedAt(anchor.commit().height());
         headSeen = true;
+        shownHeight = Math.max(shownHeight, anchor.commit().height());
         knownLength = Math.max(knownLength, sequence);
         if (sequence > shownHead.sequence()) shownHead = state.head();
         listener.sawHead(state.head());

@@ -250,6 +250,7 @@ public final class Gateway implements Receiver {
                 timeout,
                 deadline -> engine.reads
                         .whileLive(() -> engine.receipts.at(height, index, deadline))
+                        .thenCompose(receipt -> engine.reads.onceIntroduced(receipt, height, deadline))
                         .thenCompose(receipt -> {
                             engine.reads.shown().add(height, index);
                             return engine.rosters.named(receipt, deadline);

@@ -50,6 +50,7 @@ final class Reads {
     private final Tenure tenure;
     private final Spare spare;
     private final List<Runnable> paused = new ArrayList<>();
+    private boolean isIntroducing;
 
     Reads(
             Environment environment,
@@ -144,6 +145,9 @@ final class Reads {
 
     CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
         return page(fromHeight, fromIndex, minHeight, deadlineNanos)
+                .thenCompose(feed -> feed.entries().isEmpty()
+                        ? completedFuture(feed)
+                        : onceIntroduced(feed, feed.entries().getLast().height(), deadlineNanos))
                 .thenCompose(feed -> reach(minHeight, deadlineNanos)
                         .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
     }
@@ -163,6 +167,27 @@ final class Reads {
             if (!entries.isEmpty()) shown().addAllThrough(entries.getLast().height());
             return new Feed(entries, through, certificates.height());
         });
+    }
+
+    /// Holds back what shows outcomes up to this height until any [Introduction] has been made.
+    <T> CompletableFuture<T> onceIntroduced(T outcomes, long height, long deadlineNanos) {
+        Supplier<CompletableFuture<T>> attempt = () -> {
+            if (tenure.mayShowThrough(height)) return completedFuture(outcomes);
+            if (!isIntroducing) introduce(height, deadlineNanos);
+            return later("the bank's writer has not answered this gateway, whose settings leave `gateways` out");
+        };
+        return retrying(deadlineNanos, attempt, attempt);
+    }
+
+    /// One question serves all who wait. One to the writer counts as a caller, for whom a failed writer is replaced.
+    private void introduce(long height, long deadlineNanos) {
+        CompletableFuture<?> question;
+        if (height > tenure.chain().knownHeight())
+            question = head(height, deadlineNanos).thenRun(() -> loop.post(this::wake));
+        else if (tenure.seeksWriter()) question = spare.usedAmong(List.of(), height, deadlineNanos);
+        else return;
+        isIntroducing = true;
+        var _ = question.whenComplete((_, _) -> isIntroducing = false);
     }
 
     /// The positions of the ids that the writer knows, once that covers every batch up to the bank's head.
@@ -189,7 +214,7 @@ final class Reads {
     private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last) {
         boolean hasIndexed =
                 last.sequence() <= tenure.chain().length() && tenure.chain().unindexedOperations() == 0;
-        if (!hasIndexed && !tenure.knowsAllUpTo(last)) {
+        if (!tenure.mayAnswerFromIndex() || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
             return later("the gateway is behind its chain");
         }
         var used = new BitSet();

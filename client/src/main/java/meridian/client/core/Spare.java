@@ -188,7 +188,7 @@ final class Spare {
     }
 
     private void heard(Letter letter) {
-        tenure.writes().callers().untold().twinned(1);
+        tenure.heardFrom(letter.opening());
         boolean wasInTouch = hearsWriter();
         heardNanos = loop.nanoTime();
         carried();

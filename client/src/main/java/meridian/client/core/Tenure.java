@@ -72,6 +72,7 @@ final class Tenure implements BankChain.Listener {
     private final Fitness fitness;
     private final Writes writes;
     private final BankChain chain;
+    private final Introduction introduction;
 
     /// What earlier lives signed. Their callers still wait, and it may still apply until a later opening has.
     private final Map<Hash, Parcel> retired = new HashMap<>();
@@ -80,6 +81,7 @@ final class Tenure implements BankChain.Listener {
     private GatewayState state;
     private Outbox outbox;
     private @Nullable Hash opening;
+    private boolean hasOpened;
     private boolean insists;
     private boolean sawAnotherWriter;
 
@@ -105,6 +107,7 @@ final class Tenure implements BankChain.Listener {
         this.fitness = fitness;
         writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
+        introduction = new Introduction(environment.settings(), writes.callers().untold());
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
     }
@@ -155,7 +158,22 @@ final class Tenure implements BankChain.Listener {
 
     /// A gateway that starts first gives the nodes a moment to tell it of any restart ceremony.
     boolean mayAnswerFromIndex() {
-        return chain.isTrusted() && (certificates.height() > 0 || fitness.lacksQuorum());
+        return chain.isTrusted()
+                && (certificates.height() > 0 || fitness.lacksQuorum())
+                && (state == WRITING || mayShowThrough(chain.marker().height()));
+    }
+
+    /// Whether outcomes up to this height need wait for no [Introduction]. A gateway that may not sign could wait for
+    /// ever.
+    boolean mayShowThrough(long height) {
+        if (!introduction.isNeeded() || fitness.barTo(signer.key()) != null) return true;
+        return height <= chain.knownHeight() && introduction.isMadeTo(chain.knownOpening());
+    }
+
+    /// The writer of this opening has answered a letter.
+    void heardFrom(Hash writersOpening) {
+        writes.callers().untold().twinned(1);
+        introduction.madeTo(writersOpening);
     }
 
     /// Whether it has all that it needs to follow the chain's last writer.
@@ -319,6 +337,7 @@ final class Tenure implements BankChain.Listener {
 
     @Override
     public void sawHead(ChainHead head) {
+        if (!hasOpened) introduction.sawLength(head.sequence());
         sawAnotherWriter |= state == WRITING && !head.opening().equals(opening);
     }
 
@@ -356,6 +375,7 @@ final class Tenure implements BankChain.Listener {
 
     private void open() {
         listener.opens();
+        hasOpened = true;
         opening = outbox.open(chain.marker().head().opening());
     }
 
@@ -381,6 +401,7 @@ final class Tenure implements BankChain.Listener {
         life.indexed(parcel);
         if (!parcel.batch().hash().equals(opening)) return;
         retired.clear();
+        introduction.madeTo(parcel.batch().hash());
         state = WRITING;
         listener.stateChanged();
         writes.readmitWaiting();

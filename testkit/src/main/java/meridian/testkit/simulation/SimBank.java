@@ -69,7 +69,7 @@ public final class SimBank {
     public SimGateway addSpare() {
         int count = Math.min(gateways.size() + 1, ClientSettings.MAX_GATEWAYS);
         gateways.forEach(each -> each.stateGateways(count));
-        return addSpare(count);
+        return addGateway(count, true);
     }
 
     /// Starts a spare of a bank whose settings all leave the number out, as after an upgrade.
@@ -78,21 +78,22 @@ public final class SimBank {
             each.stateGateways(0);
             each.restart();
         }
-        return addSpare(0);
+        return addGateway(0, true);
     }
 
     /// Starts one that no settings count, such as a program that uses the SDK.
     public SimGateway addUnannouncedSpare() {
-        return addSpare(0);
+        return addGateway(0, true);
     }
 
-    private SimGateway addSpare(int statedGateways) {
+    /// Starts another gateway with these settings, and tells the others nothing.
+    public SimGateway addGateway(int statedGateways, boolean isSpare) {
         String name = gateways.getFirst().name() + (char) ('a' + gateways.size());
-        var spare = new SimGateway(world, name, gateway.site(), index, roster, gateway.paymentKey(), true);
-        gateways.add(spare);
-        spare.stateGateways(statedGateways);
-        spare.start();
-        return spare;
+        var added = new SimGateway(world, name, gateway.site(), index, roster, gateway.paymentKey(), isSpare);
+        gateways.add(added);
+        added.stateGateways(statedGateways);
+        added.start();
+        return added;
     }
 
     /// Tells one of its gateways to take over, and calls that one from now on.

@@ -7,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.client.GatewayState;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
@@ -29,6 +31,7 @@ class FirstAnswersTest {
     private final Consortium consortium = Simulation.withSeed(104).standbys(1).start();
     private final SimBank bank = consortium.bank(0);
     private final SimGateway writer = bank.gateway();
+    private final List<SimGateway> silenced = new ArrayList<>();
 
     @Test
     void aReadAtTheOnlyGatewayIsTheFirstAnswer() {
@@ -65,7 +68,7 @@ class FirstAnswersTest {
 
     @Test
     void nothingIsNewAtAWriterThatHasStartedSinceItsSpareFellSilent() {
-        SimGateway silent = cutOffFromTheWriter(bank.addUnannouncedSpare());
+        SimGateway silent = cutOffFromTheWriter(bank.addGateway(2, true));
         writer.restart();
         consortium.runFor(ofSeconds(5));
 
@@ -74,22 +77,85 @@ class FirstAnswersTest {
 
     @Test
     void nothingIsNewAtAWriterThatHasNeverHeardFromItsSpare() {
-        requireReplayAtAWipedWriter(bank.addSpare());
+        requireReplayAfterALookupAt(unknownToTheWriter(bank.addSpare()));
+    }
+
+    @Test
+    void withNoNumberStatedASpareShowsNothingUntilItsWriterHasAnsweredIt() {
+        SimGateway spare = unknownToTheWriter(bank.addSpareWithNoNumberStated());
+        Operation late = paidAfterItsTimeout();
+        requireNewOnlyIfNotShownAt(spare, late);
+
+        silenced.clear();
+        assertTrue(isShownAt(spare, late));
+        requireReplaysAfterReads(spare, writer);
+    }
+
+    @Test
+    void norDoesAGatewayThatSeesAnotherWrite() {
+        SimGateway other = unheardAndNoSpare();
+
+        requireNewOnlyIfNotShownAt(other, paidAfterItsTimeout());
     }
 
     @Test
     @KnownBug("was called new after a lookup")
-    void norIsItIfTheSettingsLeaveTheNumberOfGatewaysOut() {
-        requireReplayAtAWipedWriter(bank.addSpareWithNoNumberStated());
+    void norOneThatHasNoSignOfAnother() {
+        Operation late = paidAfterItsTimeout();
+
+        requireNewOnlyIfNotShownAt(unheardAndNoSpare(), late);
     }
 
-    private void requireReplayAtAWipedWriter(SimGateway spare) {
-        SimGateway silent = cutOffFromTheWriter(spare);
+    @Test
+    void aSpareThatNeverMetItsDeadWriterTakesOverForAReaderOfTheFeed() {
+        Operation late = paidAfterItsTimeout();
+        writer.kill();
+        SimGateway spare = bank.addUnannouncedSpare();
+        consortium.runFor(ofSeconds(2));
+
+        assertEquals(
+                late.id(),
+                await(spare.feed(placeOf(late).height())).entries().getFirst().id());
+        assertEquals(GatewayState.WRITING, spare.core().status().state());
+    }
+
+    @Test
+    void aSpareThatHasMetItsWriterGoesOnShowingOutcomesWithoutIt() {
+        SimGateway spare = cutOffFromTheWriter(bank.addSpareWithNoNumberStated());
+
+        requireReplayAfterALookupAt(spare);
+    }
+
+    private SimGateway unheardAndNoSpare() {
+        SimGateway other = bank.addGateway(0, false);
+        silence(other);
+        consortium.runFor(ofSeconds(3));
+        return other;
+    }
+
+    private SimGateway unknownToTheWriter(SimGateway spare) {
+        cutOffFromTheWriter(spare);
         writer.wipe();
         writer.start();
         consortium.runFor(ofSeconds(5));
+        return spare;
+    }
 
-        requireReplayAfterALookupAt(silent);
+    private void requireNewOnlyIfNotShownAt(SimGateway reader, Operation paid) {
+        assertEquals(isShownAt(reader, paid), resend(writer, paid).replayed(), "was called new after a lookup");
+    }
+
+    private boolean isShownAt(SimGateway reader, Operation paid) {
+        Placement place = placeOf(paid);
+        var shown = new ArrayList<CompletableFuture<Boolean>>();
+        for (CompletableFuture<?> read : List.of(
+                reader.lookup(paid.id(), 0),
+                reader.lookup(paid.id(), place.height(), true),
+                reader.receipt(paid.id()),
+                reader.core().receiptAt(place.height(), place.index(), ofSeconds(5)),
+                reader.feed(place.height()))) shown.add(read.handle((found, _) -> found != null));
+        shown.add(reader.submit(paid, null, ofSeconds(5)).thenApply(Answer::isApplied));
+        return shown.stream().map(this::await).toList().contains(true);
     }
 
     @Test
@@ -130,9 +196,17 @@ class FirstAnswersTest {
 
     private SimGateway cutOffFromTheWriter(SimGateway spare) {
         consortium.runFor(ofSeconds(2));
-        consortium.network().drop(sent -> sent.isFrom(spare) && sent.carries(ClientMessage.Relay.class));
+        silence(spare);
         consortium.runFor(ofSeconds(11));
         return spare;
+    }
+
+    private void silence(SimGateway gateway) {
+        silenced.add(gateway);
+        consortium
+                .network()
+                .drop(sent -> sent.carries(ClientMessage.Relay.class)
+                        && silenced.stream().anyMatch(sent::isFrom));
     }
 
     private void requireReplayAfterALookupAt(SimGateway spare) {
