@@ -112,7 +112,7 @@ final class Balances {
 
     private void ask(List<Want> wants, int ofWindow) {
         asked += ofWindow;
-        long least = certificates.height();
+        long least = floor.leastState(0);
         long deadlineNanos = wants.getFirst().deadlineNanos;
         for (Want want : wants) {
             least = Math.max(least, want.minHeight);
@@ -173,7 +173,8 @@ final class Balances {
                 .toList();
     }
 
-    private static void serve(List<Want> wants, List<BalanceProof> proofs) {
+    private void serve(List<Want> wants, List<BalanceProof> proofs) {
+        floor.give(proofs.getFirst().height());
         for (int i = 0; i < wants.size(); i++) wants.get(i).future.complete(proofs.get(i));
     }
 

@@ -80,8 +80,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         mail = new Mail(loop, queries::isOpen, this::receive);
         var proven = new ProvenBatches();
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
-        floor = new Floor(environment, certificates);
         fitness = new Fitness(environment, certificates);
+        floor = new Floor(environment, certificates, fitness);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, floor, fitness, queries, proven, this);
         early = new EarlyCertificates(environment, certificates, floor, queries, this);
         wishes = tenure.writes().callers().wishes();

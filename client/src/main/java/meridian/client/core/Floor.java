@@ -56,6 +56,7 @@ final class Floor {
     private final Loop loop;
     private final Network network;
     private final Certificates certificates;
+    private final Fitness fitness;
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private final ArrayDeque<Hopeful<?>> hopefuls = new ArrayDeque<>();
     private final Map<String, Long> latestReports = new HashMap<>();
@@ -69,8 +70,11 @@ final class Floor {
     private long lastConfirmed;
     private long highestEarly;
     private long highestReturned;
+    private long highestGiven;
 
-    Floor(Environment environment, Certificates certificates) {
+    Floor(Environment environment, Certificates certificates, Fitness fitness) {
+        this.fitness = fitness;
+        highestGiven = environment.store().marker().height();
         this.loop = environment.loop();
         this.network = environment.network();
         this.certificates = certificates;
@@ -110,7 +114,20 @@ final class Floor {
 
     /// A caller was given this height on other grounds than a certificate that this gateway holds.
     void returned(long height) {
-        highestReturned = Math.max(highestReturned, height);
+        highestReturned = Math.max(highestReturned, give(height));
+    }
+
+    /// A caller may be given this height.
+    long give(long height) {
+        highestGiven = Math.max(highestGiven, height);
+        return height;
+    }
+
+    /// The lowest state that may answer a read with this floor. In an outage the nodes that are left may lack the
+    /// newest certificate, and then it need only be below nothing that a caller has had here.
+    long leastState(long minHeight) {
+        long newest = certificates.height();
+        return Math.max(minHeight, fitness.lacksQuorum() ? Math.min(newest, highestGiven) : newest);
     }
 
     /// A restart ceremony has voided every height above this one.
@@ -121,7 +138,7 @@ final class Floor {
 
     /// The height of the highest early certificate that is held, or 0.
     void heldEarly(long height) {
-        highestEarly = height;
+        highestEarly = give(height);
     }
 
     /// A height at or above every one that is certified now.

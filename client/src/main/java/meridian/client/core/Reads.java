@@ -84,7 +84,11 @@ final class Reads {
 
     /// The bank's state, which is also compared with the gateway's own chain.
     CompletableFuture<Head> head(long minHeight, long deadlineNanos) {
-        return head(new Question.Head(floor(minHeight), false), queries.routeFor(minHeight, 1), deadlineNanos);
+        return headFrom(floor(minHeight), deadlineNanos);
+    }
+
+    private CompletableFuture<Head> headFrom(long least, long deadlineNanos) {
+        return head(new Question.Head(least, false), queries.routeFor(least, 1), deadlineNanos);
     }
 
     /// The same, from a node that believes itself up to date.
@@ -103,13 +107,15 @@ final class Reads {
     }
 
     CompletableFuture<Long> reach(long minHeight, long deadlineNanos) {
-        if (certificates.height() >= minHeight) return completedFuture(certificates.height());
-        return head(minHeight, deadlineNanos).thenApply(_ -> certificates.height());
+        CompletableFuture<?> reached =
+                certificates.height() >= minHeight ? completedFuture(minHeight) : head(minHeight, deadlineNanos);
+        return reached.thenApply(_ -> floor.give(floor.leastState(minHeight)));
     }
 
     CompletableFuture<LedgerFacts> facts(long minHeight, long deadlineNanos) {
-        return head(minHeight, deadlineNanos).thenApply(head -> {
+        return headFrom(floor.leastState(minHeight), deadlineNanos).thenApply(head -> {
             var commit = head.anchor.commit();
+            floor.give(commit.height());
             var summary = head.proof.summary();
             long votedDay = head.proof.state().votedDay();
             return new LedgerFacts(commit.height(), commit.timeMillis(), summary.supply(), summary.day(), votedDay);
@@ -137,7 +143,7 @@ final class Reads {
             boolean holds = found.answer() == null
                     ? tenure.knowsAllUpTo(last)
                     : last.sequence() <= tenure.chain().length();
-            long asOf = head.anchor.commit().height();
+            long asOf = floor.give(head.anchor.commit().height());
             if (holds) return completedFuture(new Lookup(found.answer(), found.kind(), asOf));
             return later("the gateway is behind its chain");
         });
@@ -148,17 +154,17 @@ final class Reads {
                 .thenCompose(feed -> feed.entries().isEmpty()
                         ? completedFuture(feed)
                         : onceIntroduced(feed, feed.entries().getLast().height(), deadlineNanos))
-                .thenCompose(feed -> reach(minHeight, deadlineNanos)
+                .thenCompose(feed -> reach(Math.max(minHeight, feed.throughHeight()), deadlineNanos)
                         .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
     }
 
     private CompletableFuture<Feed> page(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
-        long floor = floor(Math.max(minHeight, fromHeight - 1));
-        var question = new Question.Feed(fromHeight, floor);
+        long leastState = floor.leastState(Math.max(minHeight, fromHeight - 1));
+        var question = new Question.Feed(fromHeight, leastState);
         return queries.ask(question, Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Feed(var page)) || page.bank() != bank) return null;
             // A page must make progress, or a liar could hold the reader in place for ever.
-            long least = page.end() instanceof FeedPage.InState ? floor : fromHeight;
+            long least = page.end() instanceof FeedPage.InState ? leastState : fromHeight;
             long through = anchor.commit().height();
             if (through < least || !page.isCompleteFrom(fromHeight, anchor.commit())) return null;
             var entries = new ArrayList<FeedEntry>();
@@ -173,7 +179,7 @@ final class Reads {
     <T> CompletableFuture<T> onceIntroduced(T outcomes, long height, long deadlineNanos) {
         Supplier<CompletableFuture<T>> attempt = () -> {
             if (tenure.mayShowThrough(height)) return completedFuture(outcomes);
-            if (!isIntroducing) introduce(height, deadlineNanos);
+            introduce(height, deadlineNanos);
             return later("the bank's writer has not answered this gateway, whose settings leave `gateways` out");
         };
         return retrying(deadlineNanos, attempt, attempt);
@@ -181,9 +187,10 @@ final class Reads {
 
     /// One question serves all who wait. One to the writer counts as a caller, for whom a failed writer is replaced.
     private void introduce(long height, long deadlineNanos) {
+        if (isIntroducing || tenure.mayShowThrough(height)) return;
         CompletableFuture<?> question;
         if (height > tenure.chain().knownHeight())
-            question = head(height, deadlineNanos).thenRun(() -> loop.post(this::wake));
+            question = headFrom(floor.leastState(height), deadlineNanos).thenRun(() -> loop.post(this::wake));
         else if (tenure.seeksWriter()) question = spare.usedAmong(List.of(), height, deadlineNanos);
         else return;
         isIntroducing = true;
@@ -206,12 +213,13 @@ final class Reads {
     CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Supplier<CompletableFuture<BitSet>> attempt =
-                    () -> usedAmong(ids, head.proof.state().head());
+                    () -> usedAmong(ids, head.proof.state().head(), deadlineNanos);
             return retrying(deadlineNanos, attempt, attempt);
         });
     }
 
-    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last) {
+    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last, long deadlineNanos) {
+        introduce(tenure.chain().marker().height(), deadlineNanos);
         boolean hasIndexed =
                 last.sequence() <= tenure.chain().length() && tenure.chain().unindexedOperations() == 0;
         if (!tenure.mayAnswerFromIndex() || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
@@ -249,7 +257,7 @@ final class Reads {
         if (answer == null || !isCertified(found)) return found;
         floor.returned(answer.height());
         shown().add(answer.height(), answer.index());
-        return new Lookup(answer, found.kind(), floor.certifiedHeight());
+        return new Lookup(answer, found.kind(), floor.give(floor.certifiedHeight()));
     }
 
     Shown shown() {

@@ -69,6 +69,7 @@ final class Tenure implements BankChain.Listener {
     private final Certificates certificates;
     private final ProvenBatches proven;
     private final Listener listener;
+    private final Floor floor;
     private final Fitness fitness;
     private final Writes writes;
     private final BankChain chain;
@@ -104,6 +105,7 @@ final class Tenure implements BankChain.Listener {
         this.certificates = certificates;
         this.proven = proven;
         this.listener = listener;
+        this.floor = floor;
         this.fitness = fitness;
         writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
@@ -296,6 +298,7 @@ final class Tenure implements BankChain.Listener {
             boolean news = parcel == null ? result.sequence() > chain.knownLength() : parcel.result() == null;
             if (!news || result.bank() != environment.bank() || !isIn.test(proof)) continue;
             chain.sawLength(result.sequence());
+            floor.give(result.height());
             if (parcel == null) {
                 sawAnotherWriter |= state == WRITING;
                 chain.probe();
@@ -316,6 +319,7 @@ final class Tenure implements BankChain.Listener {
     @Override
     public void pulled(Link link, Certificate<Commit> certificate) {
         if (!isLive()) return;
+        floor.give(link.result().height());
         Parcel parcel = outbox.inFlight(link.batch().hash());
         if (parcel != null) {
             // Its pushes were missed, and so a takeover may have been.

@@ -72,6 +72,54 @@ class OwnFloorTest {
     }
 
     @Test
+    void aStandbyThatLacksTheGatewaysLastCertificateStillServesThem() {
+        long height = send(writer, transfer()).height();
+        leaveTheStandbyBehind(() -> {});
+
+        height = await(writer.balance(alice.id(), height, true)).height();
+        height = await(writer.core().withOwnFloor().feed(1, 0, height, ofSeconds(5))).asOf();
+        requireProven(writer.core().withOwnFloor().facts(height, ofSeconds(5)));
+        assertTrue(height < writer.core().status().height());
+    }
+
+    @Test
+    void butNotBelowAHeightThatTheGatewayHasReturned() {
+        leaveTheStandbyBehind(() -> await(writer.balance(alice.id(), 0)));
+
+        var lower = writer.balance(alice.id(), 1, true);
+        consortium.await("the read to end", lower::isDone);
+        assertTrue(lower.isCompletedExceptionally());
+    }
+
+    @Test
+    @KnownBug("nothing was proven")
+    void aStandbyThatStartsInTheOutageServesThem() {
+        long height = send(writer, transfer()).height();
+        leaveTheStandbyBehind(() -> {});
+        followers().forEach(Host::restart);
+        consortium.runFor(ofSeconds(10));
+
+        requireProven(writer.balance(alice.id(), height, true));
+    }
+
+    private List<? extends Host> followers() {
+        return consortium.nodes().stream()
+                .filter(node -> !consortium.members().contains(node))
+                .toList();
+    }
+
+    private void leaveTheStandbyBehind(Runnable beforeTheOutage) {
+        consortium.runFor(ofSeconds(2));
+        var cut = consortium.network().isolate(followers());
+        consortium.runFor(ofSeconds(2));
+        beforeTheOutage.run();
+        consortium.members().forEach(Host::kill);
+        consortium.runFor(ofSeconds(1));
+        cut.end();
+        consortium.runFor(ofSeconds(10));
+    }
+
+    @Test
     void anEarlyAnswerWithoutItsCommitsHoldsUpNoReadAtALowerFloor() {
         answerEarlyAndLoseTheCommits();
 
@@ -115,9 +163,7 @@ class OwnFloorTest {
 
     @Test
     void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
-        consortium.nodes().stream()
-                .filter(node -> !consortium.members().contains(node))
-                .forEach(Host::kill);
+        followers().forEach(Host::kill);
         answerEarlyAndLoseTheCommits();
 
         var balance = writer.balance(alice.id(), 1, true);
