@@ -21,11 +21,20 @@ the writer has never learnt of a twin. With more, a resend is new only if that m
 **Left.** The setting can be false: somebody starts a second gateway by hand beside one that says 1. That is harmless once a letter has passed between them. If none ever has, the cut and the liar still bring a false `refused`,
 which `ProvenRefusalsTest` shows as a known failure. Leaving the setting out rules that out too.
 
-With the setting left out, a writer asks only as many spares as it has heard from at once. So it can still call an outcome new that a spare has shown which it never heard from, or which
-another has replaced in that count. `FirstAnswersTest.norIsItIfTheSettingsLeaveTheNumberOfGatewaysOut` shows the first as a known failure.
+With the setting left out, a spare now [makes itself known first](bug-unheard-twin-shows-outcomes.md).
 
 **Not built.** A false `"gateways": 1` does have a cure in all but one case, which a model-run test of the fix pointed out. A gateway that says 1 could mark its opening as sole on the ledger, and a gateway that does not say 1 would
 follow such an opening only once that writer has answered its letter, or on `takeover`. Only two copies that both say 1 would be left. It changes the opening's format, and costs automatic failover to a twin that the writer never met.
+
+**From the twin's side.** Three more designs were worked through on paper for the false 1. Each has the twin make itself known before it takes over, and none was built.
+
+| The twin first | Why it fails |
+|---|---|
+| Writes on the ledger | Its opening is that already. The writer hears one honest member that is cut off too, and f liars, so it sees none of it |
+| Has members note it | The writer's f+1 may hold any one honest member, so all 3f+1 must have noted it. Then no gateway could follow a dead sole writer while one member is down |
+| Waits for the writer's answer | A dead writer gives none, and looks the same as one that is cut off. Nor can a wiped gateway tell its own former life from another's |
+
+So while a writer refuses on the word of f+1 members, a gateway that follows it needs every member, or a person's word that it is dead. The setting is that word, given in advance.
 
 **Not chosen.** Always `unknown` in an outage: 2.0.0 told a bank with one gateway `refused`, and there it is true. Never `replayed: false` for a resend unless the number is stated: programs for 2.0.0 may book on it, and would miss
 payments with no fault at all.

@@ -34,5 +34,5 @@ Calm spans alone reached 999 ms. The members changed views in both runs, and in 
 hair, so its cost is probably real. `idle-connections` missed twice, and was not traced. The question needs a machine with a quiet disk.
 
 **With its folder in memory,** and [`many-elements` cured](bug-bodies-outrun-their-pace.md), two cases of 15 missed, where the same cases on the shared disk had missed seven. So most misses were the disk's.
-`unread-answers` had 26 and 131 ms. It comes first, on cold code, and a bank's eight pages of the feed may take eight cores at once, which `KnownFloodsTest` shows. `large-bodies` had 12 and 32 ms, and makes
-much garbage. Neither was traced further.
+`unread-answers` had 26 and 131 ms. It comes first, on cold code, and a bank's eight pages of the feed may take eight cores at once. `large-bodies` had 12 and 32 ms, and makes
+much garbage. Both were [traced later](bug-costly-calls-off-their-threads.md).
