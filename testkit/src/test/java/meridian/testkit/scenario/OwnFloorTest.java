@@ -77,7 +77,8 @@ class OwnFloorTest {
         leaveTheStandbyBehind(() -> {});
 
         height = await(writer.balance(alice.id(), height, true)).height();
-        height = await(writer.core().withOwnFloor().feed(1, 0, height, ofSeconds(5))).asOf();
+        height = await(writer.core().withOwnFloor().feed(1, 0, height, ofSeconds(5)))
+                .asOf();
         requireProven(writer.core().withOwnFloor().facts(height, ofSeconds(5)));
         assertTrue(height < writer.core().status().height());
     }
