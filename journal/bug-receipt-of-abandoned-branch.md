@@ -1,10 +1,10 @@
 # A receipt of an abandoned branch counts below the restart
 
-**Found by** a model-run test of the clients, by reading. Fixed for gateways, and open for offline verifiers.
+**Found by** a model-run test of the clients, by reading. Fixed for gateways, and then for offline verifiers.
 
 **How it showed.** After a fork and a ceremony, a gateway that asked for the operation at a height below the restart's end took one node's proof
 from the abandoned branch, and gave it out as a receipt. The same held for a page of the feed, and for the result that settles an early certificate.
-`verify --epochs` and the TypeScript verifier accept such a receipt too. A fork takes more than f liars.
+`verify --epochs` and the TypeScript verifier accepted such a receipt too. A fork takes more than f liars.
 
 **Cause.** Below a restart both branches have valid certificates of the committee in office. Nodes
 [already took only the restart's history](bug-abandoned-branch-fetched-again.md) from each other, and gateways did not.
@@ -18,20 +18,28 @@ so no kind of read needs a check of its own.
 **Cost.** A receipt from below a restart carries that restart and a history path, and the node reads one block for each level of the tree. If every
 node has lost a stretch of blocks, a ceremony can also put the heights below that stretch out of reach, since the path may need one of its blocks.
 
-## Why an offline verifier cannot tell
+## Offline verifiers
 
-This holds for one that has only the receipt, the genesis and the epochs or `restarts.json`.
+A receipt that was issued before the ceremony is a commit with 2f+1 valid signatures, on either branch. Whether it lies under the history root of the restart's end
+can be decided only with a path, which did not exist then. So a verifier takes both branches or refuses both. We first concluded that it must take both,
+since to refuse would void every receipt from before any ceremony. But the banks know whether there was a fork, and usually where it began.
 
-A receipt that was issued before the ceremony is a commit with 2f+1 valid signatures, on either branch. All that the epochs hold of the kept branch's
-heights is the history root of its end. Whether a commit lies under a root can be decided only with a path, which did not exist when the receipt was issued.
-Had the banks kept the other branch, both receipts would be the same bytes, and the epochs would differ only in hashes that say nothing without that path.
-So a verifier takes both or refuses both, and to refuse would void every true receipt from before any ceremony, with a fork or without.
+**Fix.** The order that they sign names the last undisputed height, if there was a fork. Above it both verifiers take only a proof from the restart's end or later, and say to fetch it again.
+An order with no fork has the same bytes as before.
 
-A restart could list the abandoned commits, but only those that somebody hands in, and liars can sign further ones.
+- `report` adds the forks that the bank's nodes have stored. `--abandon-branch` first notes each node's newest 256 certificates, ever fewer below, its last handovers, and its gateways' certificates.
+- `plan` takes the highest of those that the kept branch shares, and stays below every known conflict. Two conflicting commits with one history root also show the place. If nothing does, all since the last restart is disputed.
+- Only valid certificates count, so no bank can invent a fork. `sign` refuses a plan that leaves a known conflict undisputed, or disputes with no cause. It does not ask for the same height, since nodes keep different old blocks.
 
-A model-run check of this argument showed what would tell them apart. The end's history root commits to every kept commit, so a verifier that also had the list of their hashes, 32 bytes a height,
-could check the list against the root and then judge every old receipt unchanged. The path for the receipt's height would do the same. Neither file exists yet, and neither was built.
+**Tests.** `ForkedReceiptsTest` on real processes, `AbandonedReceiptsTest.aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch`, and the vectors `3/*/fork-*` in Java and TypeScript.
+All failed without the verifiers' check. `DisputeTest` has the choice of the height.
 
-What settles it today is to fetch the receipt again. It then rests on the restart's end, and no receipt of the abandoned branch can.
+**Cost.** True receipts from the disputed heights must be fetched again too. Releases 1.0.0 and 2.0.0 cannot read a restart that settles a fork, nor any later receipt.
 
-**Test.** `AbandonedReceiptsTest.aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch` is expected to fail.
+**Not chosen.** A file with the hash of every disputed commit of the kept branch would let old receipts pass unchanged, at 32 bytes a height, with no bound.
+
+## What is left
+
+A branch of which no reporting bank has heard. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
+every receipt from before any ceremony. The same holds for a third branch that left earlier than the known ones, and for the part below the lowest known conflict of a branch that only a liar reports.
+`AbandonedReceiptsTest.alsoIfNoBankThatReportedKnewOfTheFork` is expected to fail.

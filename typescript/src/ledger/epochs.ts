@@ -2,10 +2,11 @@ import { Reader } from "../wire/reader.js";
 import { check } from "../wire/unproven.js";
 import { type Certificate, type Commit, type Committee, checkQuorum, readCertificate } from "./committee.js";
 import type { Genesis } from "./genesis.js";
-import { checkRestart, readRestart } from "./restart.js";
+import { checkRestart, type Restart, readRestart } from "./restart.js";
 
 interface Handover {
   end: Commit;
+  order?: Restart["order"];
   checkSigned(): void;
 }
 
@@ -14,6 +15,7 @@ export class Epochs {
   readonly #ledger: Buffer;
   readonly #ended = new Map<bigint, { committee: Committee; end: Commit }>();
   readonly #handovers: Buffer[] = [];
+  readonly #orders: Restart["order"][] = [];
   readonly #first: bigint;
   #current: Committee;
 
@@ -32,7 +34,7 @@ export class Epochs {
   /** Takes handovers in order. One that ends an epoch which has ended here must agree, and is not checked again. */
   follow(handovers: readonly Buffer[]): void {
     for (const encoded of handovers) {
-      const { end, checkSigned } = Reader.whole(encoded, (r) => this.#read(r));
+      const { end, order, checkSigned } = Reader.whole(encoded, (r) => this.#read(r));
       const known = this.#ended.get(end.epoch)?.end;
       if (known) {
         check(known.encoded.equals(end.encoded), `epoch ${end.epoch} ended with another commit`);
@@ -41,6 +43,7 @@ export class Epochs {
       checkSigned();
       this.#advance(end);
       this.#handovers.push(encoded);
+      if (order) this.#orders.push(order);
     }
   }
 
@@ -77,6 +80,17 @@ export class Epochs {
     checkQuorum(certificate, committee, this.#ledger);
   }
 
+  /** Refuses a height that a fork has put in dispute, unless the commit that vouches for it is the restart's or later. */
+  checkUndisputed(height: bigint, certified: Commit): void {
+    for (const { undisputed, ends } of this.#orders) {
+      if (undisputed === undefined || height <= undisputed) continue;
+      check(
+        ends.some((end) => end.encoded.equals(certified.encoded)) || ends.every((end) => end.height < certified.height),
+        `height ${height} may be of a branch that a restart has abandoned: fetch the proof again`,
+      );
+    }
+  }
+
   #read(r: Reader): Handover {
     const tag = r.u8();
     check(tag === 1 || tag === 2, `unknown kind of handover ${tag}`);
@@ -105,6 +119,6 @@ export class Epochs {
       this.checkCertificate(restart.certificate);
       checkRestart(restart, this.#ledger);
     };
-    return { end, checkSigned };
+    return { end, order: restart.order, checkSigned };
   }
 }

@@ -44,7 +44,7 @@ const readRoster = (r: Reader) => ({
 });
 
 export const readRestart = (r: Reader) => ({
-  order: r.encoded(() => ({ ends: r.list(readCommit) })),
+  order: r.encoded(() => ({ undisputed: r.version(2) === 2 ? r.u64() : undefined, ends: r.list(readCommit) })),
   roster: r.encoded(readRoster),
   recordsHash: r.hash(),
   state: readStateSummary(r),

@@ -44,5 +44,6 @@ export function checkEarly(encoded: Buffer, genesis: Genesis, epochs: Epochs) {
   const committee = epochs.committeeBeforeEnd(commit);
   const needed = Math.max(quorumOf(committee), grade === "voted" ? committee.members.length - 1 : 0);
   checkSeals(seals, signedBytes("outcome/1", genesis.hash, outcome.encoded), committee, needed);
+  epochs.checkUndisputed(commit.height, commit);
   return outcome;
 }

@@ -49,6 +49,7 @@ export function openCertified(json: unknown, genesis: Genesis, epochs: Epochs) {
     seals: certificate.signatures,
   });
   const commit = earlier ? Reader.whole(earlier, (r) => readEarlier(r, certified)) : certified;
+  epochs.checkUndisputed(commit.height, certified);
   return { commit, proof, claims };
 }
 

@@ -156,6 +156,7 @@ public final class RestartFiles {
         var json = headed(PLAN + version)
                 .put("epoch", plan.order().epoch())
                 .put("last_height", plan.last().height());
+        plan.order().undisputed().ifPresent(height -> json.put("last_undisputed_height", height));
         var members = json.putArray("committee");
         plan.members().forEach(member -> members.add(member.name()));
         for (Dropped dropped : plan.dropped()) {

@@ -62,7 +62,9 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             requireVouchedFor(
                     node.name() + " is behind the plan and fetches nothing while its bank has signed",
                     ", or enough must refuse the earlier ballot for 'meridian restart cancel'");
+            return;
         }
+        if (!rounds.wasAccepted()) rehearsal.requireSameDispute(plan, reports);
     }
 
     /// A volume may have come back since the report, and voted.

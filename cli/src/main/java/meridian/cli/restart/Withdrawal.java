@@ -30,6 +30,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.restart.Report;
+import meridian.replica.restart.Rivals;
 import meridian.replica.restart.Salvage;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class Withdrawal {
     private static final String SEEN = "restart.seen";
     private static final String SALVAGED = "restart.salvaged";
+    private static final String ABANDONED = "restart.abandoned";
     private static final String REPORT = RestartApprovals.REPORT;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -102,6 +104,7 @@ final class Withdrawal {
             if (earlier != null
                     && offers.equals(earlier.offers())
                     && seen.equals(earlier.highestSeen())
+                    && earlier.rivals().equals(held.rivals())
                     && earlier.backing().results().containsAll(held.backing().results())) return reportOf(bank);
             return keep(bank, bank.folder().resolve(REPORT), held.offering(offers, seen, System.currentTimeMillis()));
         }
@@ -128,9 +131,16 @@ final class Withdrawal {
     /// they could fetch that branch again.
     static void abandonBranch(OwnBank bank) throws IOException, InterruptedException {
         // The old voting keys must be destroyed, and not set aside with the rest.
-        report(bank, List.of(), OptionalLong.empty());
+        Report last = report(bank, List.of(), OptionalLong.empty()).report();
         Cluster cluster = bank.cluster();
         new Processes(cluster).stop(bank.nodes());
+        Rivals rivals = last.rivals().and(Rivals.ofAbandoned(last.backing().results()));
+        for (Entry node : bank.nodes()) {
+            try (var stopped = new StoppedNode(cluster, node)) {
+                rivals = rivals.and(stopped.replica().asAbandoned());
+            }
+        }
+        DurableFiles.replace(bank.folder().resolve(ABANDONED), rivals.encoded());
         for (Entry node : bank.nodes()) noteKept(AbandonedBranch.setAllAside(cluster.dataOf(node)));
         for (Entry gateway : bank.gateways()) setAside(dataOf(gateway, bank));
         forget(bank);
@@ -175,7 +185,10 @@ final class Withdrawal {
     }
 
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {
-        for (OwnBank bank : banks) forget(bank);
+        for (OwnBank bank : banks) {
+            forget(bank);
+            DurableFiles.delete(bank.folder().resolve(ABANDONED));
+        }
         for (Path hold : holds(cluster).reversed()) DurableFiles.delete(hold);
     }
 
@@ -203,7 +216,18 @@ final class Withdrawal {
         if (earlier != null) salvage.include(earlier);
         for (Entry gateway : bank.gateways()) salvage.present(EarlyFile.read(dataOf(gateway, bank)));
         for (Path data : otherGateways) salvage.present(EarlyFile.read(data));
-        return keep(bank, file, salvage.report(bank.name(), 0, List.of())).report();
+        return keep(bank, file, salvage.report(bank.name(), 0, List.of()))
+                .report()
+                .with(rivals(bank, nodes, earlier));
+    }
+
+    private static Rivals rivals(OwnBank bank, List<StoppedNode> nodes, @Nullable Report earlier) throws IOException {
+        Rivals rivals = earlier == null ? Rivals.NONE : earlier.rivals();
+        Path file = bank.folder().resolve(ABANDONED);
+        if (Files.exists(file))
+            rivals = rivals.and(PublicFiles.read(file, bytes -> Reader.decode(bytes, Rivals::read)));
+        for (StoppedNode node : nodes) rivals = rivals.and(node.replica().provedForks());
+        return rivals;
     }
 
     private static Report.Signed keep(OwnBank bank, Path file, Report report) throws IOException {

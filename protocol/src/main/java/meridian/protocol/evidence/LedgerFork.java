@@ -65,7 +65,8 @@ public record LedgerFork(
                 .formatted(one.statement().height(), other.statement().height());
     }
 
-    private Result contradiction() {
+    /// What [#one] contradicts.
+    public Result contradiction() {
         return earlier == null ? other.statement() : earlier.commit();
     }
 

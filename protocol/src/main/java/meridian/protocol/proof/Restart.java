@@ -3,6 +3,7 @@ package meridian.protocol.proof;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -23,8 +24,14 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
     ///
     /// @param ends the result of the restart's own block. If the outage began after a swap was executed and before
     ///     it was certified, that swap's result comes first
-    public record Order(List<Commit> ends) implements Signable {
+    /// @param undisputed if the restart settles a fork, the last height that its branches are known to share
+    public record Order(List<Commit> ends, OptionalLong undisputed) implements Signable {
         private static final int MAX_ENDS = 2;
+
+        /// With no fork.
+        public Order(List<Commit> ends) {
+            this(ends, OptionalLong.empty());
+        }
 
         public Order {
             ends = List.copyOf(ends);
@@ -38,6 +45,14 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
             return ends.getFirst().epoch();
         }
 
+        /// Whether a result of this height may be of an abandoned branch, for all that a certificate of `certified`
+        /// shows. That is the result itself, or a later one whose history holds it.
+        boolean disputes(long height, Commit certified) {
+            return height > undisputed.orElse(Long.MAX_VALUE)
+                    && certified.height() < ends.getLast().height()
+                    && !ends.contains(certified);
+        }
+
         public Hash hash() {
             return Sha256.of(purpose(), this);
         }
@@ -48,11 +63,13 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
         }
 
         public static Order read(Reader in) {
-            return new Order(in.list(MAX_ENDS, Commit::read));
+            OptionalLong undisputed = in.version(2) == 2 ? OptionalLong.of(in.u64()) : OptionalLong.empty();
+            return new Order(in.list(MAX_ENDS, Commit::read), undisputed);
         }
 
         @Override
         public void write(Writer out) {
+            undisputed.ifPresent(height -> out.version(2).u64(height));
             out.list(ends);
         }
     }

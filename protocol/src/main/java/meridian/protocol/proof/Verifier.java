@@ -65,6 +65,7 @@ public final class Verifier {
                 anchor.isLinked(),
                 "the certificate's history does not hold height "
                         + anchor.commit().height());
+        requireUndisputed(chain, anchor.commit().height(), certificate.statement());
         return anchor.commit();
     }
 
@@ -81,7 +82,18 @@ public final class Verifier {
                         && (end == null || commit.height() < end.last().height())
                         && early.isValid(chain.domain(), committee),
                 "the early certificate is not of the committee in office at height " + commit.height());
+        requireUndisputed(chain, commit.height(), commit);
         return commit;
+    }
+
+    private static void requireUndisputed(EpochChain chain, long height, Commit certified) {
+        for (Handover handover : chain.handoversFrom(certified.epoch())) {
+            if (handover instanceof Handover.Restarted(var restart, var _)
+                    && restart.order().disputes(height, certified)) {
+                throw new MalformedException("height " + height + " may be of a branch that a restart has abandoned:"
+                        + " fetch the proof again, since only the kept branch has one from that restart");
+            }
+        }
     }
 
     /// What leads from the genesis to an anchor that has been [#certified].

@@ -43,7 +43,7 @@ public final class CaseFiles {
         return loadAll(PROOF, Charge::read);
     }
 
-    List<LedgerFork> forks() {
+    public List<LedgerFork> forks() {
         return loadAll(FORK, LedgerFork::read);
     }
 

@@ -85,7 +85,7 @@ public final class Rehearsal {
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
         List<Commit> ends = play(reports, members);
         requireKeysInForce(signed, banks.roster());
-        var order = new Restart.Order(ends);
+        var order = new Restart.Order(ends, dispute(reports, ends.getLast()).undisputed());
         var ending = new CompletableFuture<Finding.Members>();
         follower.withMembers(ending::complete);
         return new Plan(
@@ -112,6 +112,23 @@ public final class Rehearsal {
         require(
                 Set.copyOf(dropped).equals(Set.copyOf(plan.dropped())),
                 node.name() + " finds that other blocks may be void than the plan names");
+    }
+
+    /// Refuses unless the plan disputes the heights of each fork that its reports show, and none without cause. Call
+    /// it after [#confirm].
+    public void requireSameDispute(Plan plan, Reports reports) {
+        require(
+                dispute(reports, plan.last()).allows(plan.order().undisputed()),
+                node.name() + " finds other heights in dispute than the plan names: plan again on it");
+    }
+
+    private Dispute dispute(Reports reports, Commit end) {
+        return new Dispute(
+                reports.all(),
+                base.epochs(),
+                end.height(),
+                height -> Optional.ofNullable(commitAt(height)),
+                held -> held.commit().epoch() <= end.epoch() && counts(held));
     }
 
     /// Two rosters with other banks could each choose a plan, so no bank votes under one that it knows to be outdated.

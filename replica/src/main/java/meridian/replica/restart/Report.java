@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What one bank hands in: the furthest that its nodes got, and the nodes that it offers for the new committee.
 ///
-/// @param version 1 and 2 are only read. They have no word on the books, and the first has no backing
+/// @param version 1 and 2 are only read. They have no word on the books or on rivals, and the first has no backing
 /// @param timeMillis tells it from a report for an earlier ceremony
 /// @param certificate the highest that its nodes hold
 /// @param tail the blocks above that one that its member accepted as final. Any above the end of their epoch are void
@@ -41,7 +41,8 @@ public record Report(
         List<Block> tail,
         Backing backing,
         List<Act.Restart.Seat> offers,
-        OptionalLong highestSeen)
+        OptionalLong highestSeen,
+        Rivals rivals)
         implements Signable {
     public static final int VERSION = 3;
 
@@ -53,7 +54,7 @@ public record Report(
             List<Block> tail,
             Backing backing,
             List<Act.Restart.Seat> offers) {
-        this(VERSION, bank, timeMillis, certificate, tail, backing, offers, OptionalLong.empty());
+        this(VERSION, bank, timeMillis, certificate, tail, backing, offers, OptionalLong.empty(), Rivals.NONE);
     }
 
     /// Not yet known to be valid.
@@ -76,7 +77,8 @@ public record Report(
                     report.tail,
                     report.backing,
                     own,
-                    report.highestSeen);
+                    report.highestSeen,
+                    report.rivals);
         }
 
         public static Signed read(Reader in) {
@@ -93,7 +95,8 @@ public record Report(
                     blocks.apply(in),
                     version == 1 ? Backing.NONE : Backing.read(in, blocks),
                     in.list(BankDescription.MAX_NODES, Act.Restart.Seat::read),
-                    version > 2 && in.bool() ? OptionalLong.of(in.u64()) : OptionalLong.empty());
+                    version > 2 && in.bool() ? OptionalLong.of(in.u64()) : OptionalLong.empty(),
+                    version > 2 ? Rivals.read(in) : Rivals.NONE);
             return new Signed(report, Signature.read(in));
         }
 
@@ -105,7 +108,11 @@ public record Report(
 
     /// The same, made at this time and with these offers and this word.
     public Report offering(List<Act.Restart.Seat> seats, OptionalLong seen, long nowMillis) {
-        return new Report(version, bank, nowMillis, certificate, tail, backing, seats, seen);
+        return new Report(version, bank, nowMillis, certificate, tail, backing, seats, seen, rivals);
+    }
+
+    public Report with(Rivals known) {
+        return new Report(version, bank, timeMillis, certificate, tail, backing, offers, highestSeen, known);
     }
 
     public long certifiedHeight() {
@@ -167,5 +174,6 @@ public record Report(
         out.list(offers);
         if (version > 2) out.bool(highestSeen.isPresent());
         highestSeen.ifPresent(out::u64);
+        if (version > 2) out.put(rivals);
     }
 }

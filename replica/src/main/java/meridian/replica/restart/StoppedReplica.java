@@ -1,5 +1,6 @@
 package meridian.replica.restart;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.replica.audit.CaseFiles;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerSettings;
@@ -20,6 +22,7 @@ import meridian.replica.port.Platform;
 import meridian.replica.signing.BackedBlocks;
 import meridian.replica.signing.DecidedBlocks;
 import meridian.replica.signing.SigningRecord;
+import meridian.replica.storage.Anchors;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.StorageSettings;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,8 @@ public record StoppedReplica(
         SignatureScheme scheme,
         Supplier<@Nullable OpeningBalances> opening,
         Waiter waiter) {
+    private static final int UNBROKEN_DEPTH = 256;
+
     /// Waits for work on the platform's loops, and throws if they stop or take too long.
     public interface Waiter {
         <T> T await(CompletableFuture<T> work, String what);
@@ -42,9 +47,31 @@ public record StoppedReplica(
 
     /// The highest certificate in its block log.
     public @Nullable Certificate<Commit> newestCertificate() {
+        return openBlocks().holdings().newest();
+    }
+
+    /// What shows where its branch parts from another, once that is set aside: each of its newest certificates, and
+    /// ever fewer below. Those that end its last epochs are among them, since the other branch may lack the
+    /// committees that followed.
+    public Rivals asAbandoned() {
+        BlockStore store = openBlocks();
+        var held = new LinkedHashSet<Certificate<Commit>>();
+        for (long depth = 0; depth < store.newestHeight(); depth += depth < UNBROKEN_DEPTH ? 1 : depth / 16)
+            Anchors.newest(store.log(), store.newestHeight() - depth).ifPresent(held::add);
+        store.epochs()
+                .handoversFrom(store.epochs().epoch() - EpochChain.PAGE)
+                .forEach(end -> held.add(end.certificate()));
+        return Rivals.ofAbandoned(held.stream().map(ResultCertificate::of).toList());
+    }
+
+    public Rivals provedForks() {
+        return Rivals.ofForks(new CaseFiles(platform.disk()).forks());
+    }
+
+    private BlockStore openBlocks() {
         var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
         store.open(EpochChain.of(genesis, scheme));
-        return store.holdings().newest();
+        return store;
     }
 
     /// The blocks above that certificate that it had accepted as final. They go with its voting key.

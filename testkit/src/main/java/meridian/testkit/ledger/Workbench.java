@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -248,6 +249,11 @@ public final class Workbench {
 
     /// Executes the block of a restart ceremony that seats the same nodes with new keys, as every bank approves.
     public Restart restart() {
+        return restart(OptionalLong.empty());
+    }
+
+    /// The same, perhaps after a fork.
+    public Restart restart(OptionalLong undisputed) {
         var roster = new ProvenRoster(
                 ledger.roster(), ledger.membership().recordsHash(), ledger.summary(), certify(ledger.commit()));
         Committee lost = ledger.roster().committee();
@@ -263,7 +269,7 @@ public final class Workbench {
                 timeMs,
                 List.of(),
                 acts);
-        var order = new Restart.Order(List.of(ledger.execute(block).commit()));
+        var order = new Restart.Order(List.of(ledger.execute(block).commit()), undisputed);
         committees.add(ledger.roster().committee());
         return new Restart(order, roster, approvalsOf(order));
     }

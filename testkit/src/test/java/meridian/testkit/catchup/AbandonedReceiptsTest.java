@@ -19,6 +19,7 @@ import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.StoppedReplica;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,10 +33,9 @@ class AbandonedReceiptsTest {
     private long height;
     private Receipt abandoned;
     private Receipt fromBefore;
-    private EpochChain epochs;
 
     @BeforeEach
-    void forkAndRestart() {
+    void fork() {
         branches.part();
         advance(branches.other, 60);
         advance(kept, 60);
@@ -49,12 +49,11 @@ class AbandonedReceiptsTest {
         fromBefore = receiptFromNodes(kept);
         assertNotEquals(abandoned.operation(), fromBefore.operation());
         advance(kept, 20);
-        branches.holdCeremony();
-        epochs = epochsOf(kept.members().getFirst());
     }
 
     @Test
     void aGatewayTakesNoProofOfTheAbandonedBranch() {
+        branches.holdCeremony();
         var lies = new ArrayList<>(abandonedReplies.subList(0, 1));
         kept.network().alter(sent -> {
             if (!(sent.message() instanceof Reply reply && reply.finding() instanceof Finding.BatchAt)
@@ -68,6 +67,8 @@ class AbandonedReceiptsTest {
 
     @Test
     void aReceiptFromBeforeStillHoldsAndOneFetchedAgainRestsOnTheRestart() {
+        branches.holdCeremony();
+        EpochChain epochs = epochsOf(kept.members().getFirst());
         fromBefore.verify(knowingTheRestart());
         assertFalse(epochs.isTrusted(fromBefore.anchor()));
 
@@ -78,17 +79,27 @@ class AbandonedReceiptsTest {
         knowingTheRestart().receipt(file);
     }
 
-    /// Nothing sets it apart from `fromBefore`. The journal has the argument.
+    @Test
+    void aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch() {
+        branches.holdCeremony(branches.other.members().getFirst().whileStopped(StoppedReplica::asAbandoned));
+        Verifier verifier = knowingTheRestart();
+        assertThrows(MalformedException.class, () -> abandoned.verify(verifier));
+        receiptFromNodes(kept).verify(verifier);
+    }
+
+    /// The banks see just what they would see with no fork. The journal has the argument.
     @Test
     @KnownBug("an abandoned receipt verifies")
-    void aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch() {
+    void alsoIfNoBankThatReportedKnewOfTheFork() {
+        branches.holdCeremony();
         Verifier verifier = knowingTheRestart();
         assertThrows(MalformedException.class, () -> abandoned.verify(verifier), "an abandoned receipt verifies");
     }
 
     private Verifier knowingTheRestart() {
         var verifier = new Verifier(kept.genesis(), kept.domain().scheme());
-        verifier.follow(EpochsFile.toJson(kept.genesis(), epochs, 1));
+        verifier.follow(
+                EpochsFile.toJson(kept.genesis(), epochsOf(kept.members().getFirst()), 1));
         return verifier;
     }
 

@@ -9,6 +9,7 @@ import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.MembershipMessage;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Role;
+import meridian.replica.restart.Rivals;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
@@ -28,8 +29,15 @@ final class TwoBranches {
     }
 
     void holdCeremony() {
+        holdCeremony(Rivals.NONE);
+    }
+
+    /// @param reported what the banks know of the other branch
+    void holdCeremony(Rivals reported) {
         kept.hosts().forEach(Host::kill);
-        assertTrue(new Ceremony(kept, kept.newDice()).hold());
+        assertTrue(new Ceremony(kept, kept.newDice())
+                .reporting(report -> report.with(reported))
+                .hold());
         kept.awaitService();
     }
 

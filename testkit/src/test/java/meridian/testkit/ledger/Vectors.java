@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -70,6 +71,7 @@ final class Vectors {
         vectors.misbehaviour();
         vectors.forgeries();
         vectors.earlyBalances();
+        vectors.settledFork();
         var all = new TreeMap<>(Map.of("genesis.json", vectors.bench.genesis().toJson()));
         vectors.files.forEach((name, json) -> all.put(name + ".json", Json.toBytes(json)));
         return all;
@@ -152,16 +154,11 @@ final class Vectors {
     private void laterCertificates() {
         var blocks = new ArrayList<>(List.of(run("cancel", 0, new Operation.Cancel(id()))));
         for (int i = 0; i < 6; i++) blocks.add(bench.execute(List.of()));
-        Commit first = blocks.getFirst().commit();
-        Commit last = blocks.getLast().commit();
-        var path = HistoryProof.build(
-                first.height(),
-                last.height(),
-                h -> blocks.get((int) (h - first.height())).results());
-        keep(
-                "through-history",
-                blocks.getFirst().proven().operationProof(0).orElseThrow(),
-                Anchor.through(first, path, bench.certify(last)));
+        keepUnder(
+                "valid/through-history",
+                blocks.getFirst(),
+                bench.certify(blocks.getLast().commit()),
+                blocks);
 
         handovers.add(bench.endEpoch());
         handovers.add(bench.endEpoch());
@@ -178,6 +175,47 @@ final class Vectors {
         List<Approval> all = restart.approvals();
         forgeRestart("restart-by-too-few", restart, all.subList(0, 5));
         forgeRestart("restart-repeated-bank", restart, Collections.nCopies(all.size(), all.getFirst()));
+    }
+
+    /// Each file carries the restart, and so stands for a verifier that has it.
+    private void settledFork() {
+        var blocks = Stream.generate(() -> bench.execute(List.of(bench.batch(0, List.of(new Operation.Cancel(id()))))))
+                .limit(3)
+                .toList();
+        ExecutedBlock shared = blocks.getFirst();
+        ExecutedBlock disputed = blocks.get(1);
+        Certificate<Commit> tip = bench.certify(blocks.getLast().commit());
+        AccountProof balance = bench.ledger().proveAccount(BOB);
+        handovers.addAll(bench.restart(OptionalLong.of(shared.height())).handovers());
+
+        keepUnder("valid/fork-below-it", shared, bench.certify(shared.commit()), blocks);
+        keepUnder("valid/fork-below-it-through-history", shared, tip, blocks);
+        keepUnder(
+                "valid/fork-through-the-restart", disputed, handovers.getLast().certificate(), blocks);
+        keepUnder("invalid/fork-disputed", disputed, bench.certify(disputed.commit()), blocks);
+        keepUnder("invalid/fork-disputed-through-history", disputed, tip, blocks);
+        keep(
+                "invalid/fork-disputed-early",
+                balance,
+                bench.certify(new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, tip.statement())));
+        run("fork-above-the-restart", 0, new Operation.Cancel(id()));
+    }
+
+    /// @param blocks consecutive, and with all that lie between the block and the certificate
+    private void keepUnder(
+            String path, ExecutedBlock block, Certificate<Commit> certificate, List<ExecutedBlock> blocks) {
+        long certified = certificate.statement().height();
+        long first = blocks.getFirst().height();
+        Anchor anchor = certified == block.height()
+                ? Anchor.of(certificate)
+                : Anchor.through(
+                        block.commit(),
+                        HistoryProof.build(
+                                block.height(),
+                                certified,
+                                h -> blocks.get((int) (h - first)).results()),
+                        certificate);
+        keep(path, block.proven().operationProof(0).orElseThrow(), anchor);
     }
 
     private void forgeRestart(String name, Restart restart, List<Approval> approvals) {
@@ -283,12 +321,15 @@ final class Vectors {
     }
 
     private void keep(String name, ExecutedBlock block, int index) {
-        keep(name, block.proven().operationProof(index).orElseThrow(), Anchor.of(bench.certify(block.commit())));
+        keep(
+                "valid/" + name,
+                block.proven().operationProof(index).orElseThrow(),
+                Anchor.of(bench.certify(block.commit())));
     }
 
-    private void keep(String name, OperationProof proof, Anchor anchor) {
+    private void keep(String path, OperationProof proof, Anchor anchor) {
         files.put(
-                "valid/" + name,
+                path,
                 new Receipt(proof, anchor, handovers)
                         .toJson(bench.genesis(), bench.ledger().roster()));
     }

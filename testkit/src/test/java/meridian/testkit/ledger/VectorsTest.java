@@ -41,7 +41,7 @@ class VectorsTest {
         Map<String, byte[]> fresh = Vectors.all();
         if (Boolean.getBoolean("meridian.writeVectors")) {
             for (var vector : fresh.entrySet()) {
-                if (!vector.getKey().equals("genesis.json") && !vector.getKey().contains("balance-early")) continue;
+                if (!vector.getKey().matches("genesis.json|.*/(balance-early|fork-).*")) continue;
                 Path file = THIRD_FOLDER.resolve(vector.getKey());
                 Files.createDirectories(file.getParent());
                 Files.write(file, vector.getValue());

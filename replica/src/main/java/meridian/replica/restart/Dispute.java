@@ -1,0 +1,108 @@
+package meridian.replica.restart;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import meridian.protocol.evidence.LedgerFork;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.ResultCertificate;
+
+/// Where the reports' [Rivals] part from the branch that a plan keeps. Between there and the restart's end a
+/// certificate may be of either, so verifiers take it only with a path to that end.
+final class Dispute {
+    private final long lastKept;
+    private final long settled;
+    private final LongFunction<Optional<Commit>> chain;
+    private final Map<Long, Optional<Commit>> read = new HashMap<>();
+
+    /// No height above it is shared by all branches.
+    private long atMost;
+
+    /// The lowest up to which a rival is known to be the kept branch.
+    private long traced = Long.MAX_VALUE;
+
+    private boolean isForked;
+    private boolean hasCause;
+
+    /// @param epochs those of the kept branch, before the restart
+    /// @param chain its results below the restart's `end`, as far as this node has them
+    Dispute(
+            List<Report> reports,
+            EpochChain epochs,
+            long end,
+            LongFunction<Optional<Commit>> chain,
+            Predicate<ResultCertificate> isValid) {
+        this.chain = chain;
+        lastKept = end - 1;
+        atMost = lastKept;
+        Handover restart = epochs.endOf(epochs.epochAfterRestarts() - 1);
+        settled = restart == null ? 0 : restart.last().height();
+        Rivals rivals = reports.stream().map(Report::rivals).reduce(Rivals.NONE, Rivals::and);
+        for (LedgerFork fork : rivals.forks()) {
+            if (!epochs.wasRestartedSince(fork.epoch()) && fork.isValid(epochs)) add(fork);
+        }
+        rivals.abandoned().forEach(branch -> add(branch, isValid));
+    }
+
+    /// Empty if no height is in dispute. If nothing shows where a fork began, all since the last restart are.
+    OptionalLong undisputed() {
+        if (traced < lastKept) return OptionalLong.of(Math.max(settled, Math.min(traced, atMost)));
+        return isForked ? OptionalLong.of(settled) : OptionalLong.empty();
+    }
+
+    /// Whether another node may have found this. It can differ from [#undisputed] where either lacks old blocks.
+    boolean allows(OptionalLong claimed) {
+        long height = claimed.orElse(lastKept);
+        return height <= atMost && height >= settled && (claimed.isEmpty() || hasCause);
+    }
+
+    private void add(LedgerFork fork) {
+        Commit one = fork.one().statement().commit();
+        Commit other = fork.contradiction().commit();
+        long height = Math.min(one.height(), other.height());
+        hasCause = true;
+        partsAt(height);
+        boolean beginsHere = keptAt(height)
+                .map(Commit::historyRoot)
+                .filter(root -> root.equals(one.historyRoot()) && root.equals(other.historyRoot()))
+                .isPresent();
+        if (beginsHere) traced = Math.min(traced, height - 1);
+    }
+
+    private void add(List<ResultCertificate> branch, Predicate<ResultCertificate> isValid) {
+        List<Long> left = branch.stream()
+                .filter(held -> !isKept(held.commit()) && isValid.test(held))
+                .map(held -> held.commit().height())
+                .toList();
+        hasCause |= !left.isEmpty();
+        List<Long> rivals =
+                left.stream().filter(height -> keptAt(height).isPresent()).toList();
+        rivals.forEach(this::partsAt);
+        long shared = branch.stream()
+                .map(ResultCertificate::commit)
+                .filter(this::isKept)
+                .mapToLong(Commit::height)
+                .max()
+                .orElse(Long.MAX_VALUE);
+        if (!rivals.isEmpty() || left.stream().anyMatch(height -> height > lastKept)) traced = Math.min(traced, shared);
+    }
+
+    private void partsAt(long height) {
+        isForked = true;
+        atMost = Math.min(atMost, Math.max(settled, height - 1));
+    }
+
+    private boolean isKept(Commit result) {
+        return keptAt(result.height()).filter(result::equals).isPresent();
+    }
+
+    private Optional<Commit> keptAt(long height) {
+        return height > lastKept ? Optional.empty() : read.computeIfAbsent(height, chain::apply);
+    }
+}
