@@ -11,3 +11,8 @@ change a name only by a roster that a quorum confirms, as `submit` does.
 **Test.** `SpellingsTest.aBankIsNamedInAnyLetterCase` and `GatewayCallsTest.aBankOfTheFolderIsNamedInAnyLetterCase`.
 
 **Cost.** One more read for a name in another case, which is refused while no gateway sees a quorum.
+
+## What that left out
+
+A later model-run test found that `hold show --bank` and the `gateway` commands still refused `b01`. So did `funding --bank` and the commands that sign, and `pay` refused `oak-1` of a bank that had joined.
+All now take any case, and `LetterCaseTest`, on real processes, failed for each before. A command that names another bank than a founder or its own makes one more read, for at most half of its `--timeout`.

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -35,7 +37,7 @@ public final class DayCommand extends CommandGroup {
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         JsonNode facts = facts(
-                cluster, bank != null ? bank : cluster.gateways().getFirst().bank());
+                cluster, bank != null ? bank : cluster.gateways().getFirst().bank(), "");
         new CsvOutput(Terminal.out(), "day", "supply", "time", "height")
                 .row(
                         Json.integer(facts, "day"),
@@ -44,9 +46,9 @@ public final class DayCommand extends CommandGroup {
                         Json.integer(facts, "as_of"));
     }
 
-    private static JsonNode facts(Cluster cluster, String bank) throws IOException, InterruptedException {
+    private static JsonNode facts(Cluster cluster, String bank, String query) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            return Json.parse(new BankGateway(cluster, http, bank).get("/v1/ledger"));
+            return Json.parse(new BankGateway(cluster, http, bank).get("/v1/ledger" + query));
         }
     }
 
@@ -61,11 +63,21 @@ public final class DayCommand extends CommandGroup {
                     List<String> banks)
             throws IOException, InterruptedException {
         ObjectNode json = sending.operation(Kind.CLOSE_DAY).put("day", day);
+        Cluster cluster = sending.dir.open();
+        var declinedAt = new AtomicLong();
+        sending.send(banks.stream().map(cluster::ownBank).map(bank -> new Request(bank, bank, json)), answer -> {
+            boolean isWrongDay = answer.reason().equals(Outcome.WRONG_DAY.reason());
+            if (isWrongDay) declinedAt.accumulateAndGet(answer.height(), Math::max);
+            return answer.isApplied() || (isWrongDay && day >= 1);
+        });
+        if (declinedAt.get() == 0) return;
         // Every bank votes at closing time, and for most the others have been quicker.
-        boolean hasBegun = day >= 1 && day <= Json.integer(facts(sending.dir.open(), banks.getFirst()), "day");
-        sending.send(
-                banks.stream().map(bank -> new Request(bank, bank, json)),
-                answer -> answer.isApplied() || (hasBegun && answer.reason().equals(Outcome.WRONG_DAY.reason())));
+        long open = Json.integer(facts(cluster, banks.getFirst(), "?min_height=" + declinedAt), "day");
+        if (day >= open) {
+            throw new CommandFailure(
+                    "declined (wrong_day): the vote came before day %d, and day %d is open; a new vote needs a new id"
+                            .formatted(day, open));
+        }
     }
 
     @Command(name = "statement", description = "Print a closed day's balances, debits and credits, by account.")

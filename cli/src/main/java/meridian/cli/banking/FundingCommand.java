@@ -96,8 +96,9 @@ public final class FundingCommand extends CommandGroup {
             throws IOException, InterruptedException {
         long amount = Amount.parse(terms.amount, sending.spellings().decimals());
         var requests = new ArrayList<Request>();
-        for (String bank : approvers.banks) {
-            OwnBank own = OwnBank.of(sending.dir.open(), bank);
+        for (String written : approvers.banks) {
+            OwnBank own = OwnBank.of(sending.dir.open(), written);
+            String bank = own.name();
             ObjectNode json = operation(kind, sending, terms);
             Optional<JsonNode> earlier = approvers.onlyPrints ? Optional.empty() : sending.earlierReceipt(bank);
             boolean mayBeUnsigned = own.cluster().genesis().rulesVersion() == 1 && approvers.until == null;

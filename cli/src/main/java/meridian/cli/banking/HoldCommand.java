@@ -12,6 +12,7 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.consortium.BankNames;
 import meridian.cli.csv.CsvOutput;
 import meridian.cli.csv.Spellings;
 import meridian.cli.payment.BankGateway;
@@ -100,7 +101,7 @@ public final class HoldCommand extends CommandGroup {
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         String path = "/v1/holds/" + Spellings.id(id) + "?payer_bank="
-                + URLEncoder.encode(bank == null ? cluster.ownBank(payer) : payer, UTF_8);
+                + URLEncoder.encode(bank == null ? cluster.ownBank(payer) : new BankNames(cluster).bank(payer), UTF_8);
         try (var http = new ClusterHttp(cluster)) {
             JsonNode hold = Json.parse(new BankGateway(cluster, http, bank == null ? payer : bank).get(path));
             new CsvOutput(

@@ -88,7 +88,7 @@ final class Sending {
     }
 
     BankNames names() throws IOException {
-        if (names == null) names = new BankNames(dir.open());
+        if (names == null) names = new BankNames(dir.open(), deadline()::confirmedRoster);
         return names;
     }
 

@@ -18,12 +18,18 @@ public final class ConfirmedRoster {
 
     /// Empty unless a gateway here sees a quorum.
     public static Optional<RosterFile> ask(Cluster cluster) throws IOException {
+        return ask(cluster, TIMEOUT);
+    }
+
+    /// The same, and empty too once `limit` has passed.
+    public static Optional<RosterFile> ask(Cluster cluster, Duration limit) throws IOException {
+        Duration timeout = Duration.ofMillis(Math.clamp(limit.toMillis(), 1, TIMEOUT.toMillis()));
         Genesis genesis = cluster.genesis();
         var first = new CompletableFuture<Optional<RosterFile>>();
         try (var http = new ClusterHttp(cluster)) {
             var answers = cluster.gatewayProcesses().stream()
                     .limit(MAX_ASKED)
-                    .map(gateway -> http.probe(gateway, "/v1/roster", TIMEOUT)
+                    .map(gateway -> http.probe(gateway, "/v1/roster", timeout)
                             .thenAccept(answer -> answer.filter(response -> response.statusCode() == 200)
                                     .ifPresent(response -> first.complete(
                                             Optional.of(RosterFile.fromJson(response.body(), genesis))))))

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
     private static final Duration LIFE_OF_OWN_ACT = Duration.ofHours(1);
 
-    public static OwnBank of(Cluster cluster, String name) throws IOException {
+    public static OwnBank of(Cluster cluster, String written) throws IOException {
+        String name = cluster.ownBank(written);
         if (cluster.gatewayOf(name).isEmpty())
             throw new CommandFailure(cluster.dir() + " does not hold the keys of " + name);
         return new OwnBank(cluster, name, cluster.genesis().domain(Ed25519.SCHEME));

@@ -1,8 +1,13 @@
 package meridian.cli.payment;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ConfirmedRoster;
+import meridian.protocol.proof.RosterFile;
 
 /// A command's `--timeout`, which all its calls share. It runs from the first call since any progress. Thread-safe.
 public final class Deadline {
@@ -39,6 +44,13 @@ public final class Deadline {
     public synchronized void progressed() {
         isRunning = false;
         allowed = timeout;
+    }
+
+    /// Asks for the roster, and leaves at least half of the time to the command's own calls.
+    public Optional<RosterFile> confirmedRoster(Cluster cluster) throws IOException {
+        Optional<RosterFile> roster = ConfirmedRoster.ask(cluster, left().dividedBy(2));
+        if (roster.isPresent()) progressed();
+        return roster;
     }
 
     synchronized Duration left() {

@@ -71,7 +71,8 @@ public final class PayCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         Spellings spellings = Spellings.of(cluster.genesis());
-        var names = new BankNames(cluster);
+        var timeout = new Deadline(Duration.ofSeconds(timeoutSeconds));
+        var names = new BankNames(cluster, timeout::confirmedRoster);
         var order = new Order(
                 Spellings.id(id),
                 names.account(from),
@@ -82,7 +83,6 @@ public final class PayCommand implements Subcommand {
                 false);
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         try (var http = new ClusterHttp(cluster)) {
-            var timeout = new Deadline(Duration.ofSeconds(timeoutSeconds));
             var gateway = new BankGateway(cluster, http, Spellings.bankOf(order.from()), certificate.await(), timeout);
             Answer answer = send(gateway, order);
             if (answer.status().isCertified()) Terminal.out().println(describe(order, answer, spellings.currency()));

@@ -37,6 +37,7 @@ import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Settlement;
+import meridian.gateway.iso.Settler.Rejecting;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
@@ -178,7 +179,8 @@ final class TransferXml implements PaymentFile {
     @Override
     public @Nullable String whyInvalid(int row) {
         Obstacle obstacle = payments.get(row).instruction().obstacle();
-        return obstacle == null ? null : obstacle.label();
+        if (obstacle != null) return obstacle.label();
+        return takesId(row) ? null : Obstacle.FIRST_TWIN_INVALID.label();
     }
 
     /// Also for an invalid row: a rejection must be certified, and an earlier run may have paid it.
@@ -189,8 +191,10 @@ final class TransferXml implements PaymentFile {
 
     @Override
     public boolean takesId(int row) {
-        Obstacle obstacle = payments.get(row).instruction().obstacle();
-        return obstacle == null || (obstacle.isPermanent() && bankOf(row) >= 0);
+        int bank = bankOf(row);
+        return bank >= 0
+                && IntStream.of(firstTwins[row], row)
+                        .allMatch(sent -> Rejecting.PERMANENT.submits(instructionFor(bank, sent)));
     }
 
     @Override

@@ -38,6 +38,7 @@ final class Likeness {
                 transfer.reference().isEmpty()
                         ? judgeUnsealed(sent, transfer, outcome)
                         : judgeSealed(sent, transfer, outcome, keys);
+            case Operation.Cancel cancel when Spacings.isPointer(cancel.reference()) -> Spacings.TAKEN;
             case Operation.Cancel cancel ->
                 cancel.reference().isEmpty()
                         ? new Settlement(replayed(outcome, outcome.reason()), "")

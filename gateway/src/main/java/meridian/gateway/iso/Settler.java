@@ -71,6 +71,11 @@ public record Settler(
         };
         var register = new AgentRegister(ledger, inheritance);
         return register.guarded(instructions, rejecting::submits)
+                .thenCompose(own -> new Spacings(own, rejecting::submits)
+                        .guarded(
+                                ledger,
+                                cancels -> gateway.submit(cancels, await, ledger.timeLeft())
+                                        .thenApplyAsync(all -> all, executor)))
                 .thenCompose(own -> new UnsealedTwins(ledger, own).guarded(rejecting::submits))
                 .thenCompose(own ->
                         new MovedTwins(unsealed, own, rejecting::submits).guarded(gateway, ledger::timeLeft, executor))

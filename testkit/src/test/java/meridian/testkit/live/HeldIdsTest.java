@@ -167,6 +167,16 @@ class HeldIdsTest extends LiveMessages {
         cluster.run("submit", file).failedWith("1 applied");
     }
 
+    @Test
+    void norDoesADryRunTakeTheIdsOfItsTwins() throws Exception {
+        String twin = transaction(randomUUID(), "B01-7", "B02-7", "1").replaceFirst("<UETR>.*</UETR>", "");
+        String messages = pacs008("twins", twin.replace("B02", "B99"), twin) + pacs008("twins", twin, twin);
+        Path file = Files.writeString(dir.resolve("twins.xml"), "<File>" + messages + "</File>");
+
+        assertEquals(List.of("invalid", "invalid", "valid", "valid"), rehearsalOf(file));
+        cluster.run("submit", file).failedWith("2 applied");
+    }
+
     private List<String> rehearsalOf(Path file) throws Exception {
         String rehearsed = cluster.run("submit --dry-run", file).succeeded();
         return rehearsed.lines().skip(1).map(line -> line.split(",", -1)[4]).toList();
