@@ -12,7 +12,7 @@ The same followed with no copy, if a spare was first started on a later director
 A spare's own snapshot marks nothing unless an operator renames it, and until its bank has marked, that spare claims no agent. A gateway that has the note marks through the writer if it stands by.
 `add-spare` copies the note.
 
-**Test.** `InheritanceTest.aCopyInAnOldFolderStaysAsItIs` and `UpgradedSpareTest`.
+**Test.** `InheritanceTest.aCopyInAnOldFolderStaysAsItIs` and `UpgradedSpareTest`. On a ledger that 2.0.0 had run, with the spare first started on a later directory, the new bank paid the resend before the fix, and said `ask_former_bank` after it.
 
 **Cost.** If a bank's writer is lost before it has marked, or is a program that uses the SDK, an operator must rename one file at the spare. Until then that bank's claims and the others' new agents wait.
 

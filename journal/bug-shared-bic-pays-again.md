@@ -2,7 +2,7 @@
 
 **Found by** a model that read the claims to debtors' agents.
 
-**How it showed.** Earlier releases admitted a bank with a founder's BIC. That BIC named neither, so a member id beside it chose the bank. Once that id had moved to the founder, it paid the other bank's old message.
+**How it showed.** Earlier releases admitted a bank with a founder's BIC. That BIC named neither, so a member id beside it chose the bank. Once that id had moved to the founder, it would pay the other bank's old message. That was read in the code, and not run.
 
 **Cause.** A founder's BIC gave it the agent with no claim, so no mark of the upgrade was looked at.
 

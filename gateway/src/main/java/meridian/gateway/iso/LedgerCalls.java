@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.client.GatewayState;
 import meridian.client.Lookup;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
@@ -148,6 +149,19 @@ final class LedgerCalls {
                 .thenComposeAsync(
                         known -> known.isPresent() ? completedFuture(Set.copyOf(ids)) : usedAmong(ids, ANY_HEIGHT),
                         executor);
+    }
+
+    /// Those whose outcome a spare's own index has. None at a writer, where a replay costs no round trip.
+    CompletableFuture<Set<UUID>> certifiedAtSpare(List<UUID> ids) {
+        GatewayState state = gateway.status().state();
+        if (state != GatewayState.SPARE && state != GatewayState.SUPERSEDED) return completedFuture(Set.of());
+        Set<UUID> certified = ConcurrentHashMap.newKeySet();
+        return CompletableFuture.allOf(ids.stream()
+                        .map(id -> gateway.known(id, timeLeft()).thenAccept(known -> {
+                            if (known.isPresent() && known.get().status().isCertified()) certified.add(id);
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handleAsync((_, _) -> certified, executor);
     }
 
     Duration timeLeft() {

@@ -79,7 +79,8 @@ public record Settler(
                 .thenCompose(own -> new UnsealedTwins(ledger, own).guarded(rejecting::submits))
                 .thenCompose(own ->
                         new MovedTwins(unsealed, own, rejecting::submits).guarded(gateway, ledger::timeLeft, executor))
-                .thenCompose(guarded -> new Twins(guarded.instructions(), guarded.cleared(), turn, round).settle())
+                .thenCompose(guarded -> new Twins(guarded.instructions(), guarded.cleared(), turn, round)
+                        .settleKnowing(ledger::certifiedAtSpare))
                 .thenApply(all -> all.stream().map(register::explained).toList())
                 .exceptionallyAsync(
                         failure -> Collections.nCopies(instructions.size(), unavailable(failure)), executor);

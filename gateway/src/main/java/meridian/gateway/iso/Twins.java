@@ -6,10 +6,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;
@@ -42,6 +46,7 @@ final class Twins {
     private final @Nullable Turn turn;
     private final Round round;
     private final Map<UUID, Owner> owners = new HashMap<>();
+    private final Map<Instruction, Settlement> foreknown = new HashMap<>();
     private final List<Settlement> settlements = new ArrayList<>();
 
     /// @param cleared how many to settle. The rest wait for the search for [MovedTwins]
@@ -50,6 +55,42 @@ final class Twins {
         this.cleared = cleared;
         this.turn = turn;
         this.round = round;
+    }
+
+    /// Asks first, in one round, about the first twins whose ids have an outcome. That pays nothing, and saves a round
+    /// for each.
+    CompletableFuture<List<Settlement>> settleKnowing(
+            Function<List<UUID>, CompletableFuture<Set<UUID>>> certifiedAmong) {
+        List<Instruction> firsts = soleFirstTwins();
+        if (firsts.size() < 2) return settle();
+        return certifiedAmong
+                .apply(firsts.stream().map(Instruction::id).toList())
+                .thenCompose(certified -> {
+                    List<Instruction> old = firsts.stream()
+                            .filter(each -> certified.contains(each.id()))
+                            .toList();
+                    if (old.isEmpty()) return settle();
+                    return round.settle(old, null).thenCompose(answers -> {
+                        for (int i = 0; i < old.size(); i++) {
+                            learn(old.get(i), answers.get(i));
+                            if (owners.containsKey(old.get(i).id())) foreknown.put(old.get(i), answers.get(i));
+                        }
+                        return settle();
+                    });
+                });
+    }
+
+    /// Those that alone decide whose their later twins are.
+    private List<Instruction> soleFirstTwins() {
+        var named = new HashSet<UUID>();
+        var sole = new LinkedHashMap<UUID, Instruction>();
+        for (Instruction each : instructions.subList(0, cleared)) {
+            UUID first = each.firstTwin();
+            if (first == null) continue;
+            if (named.add(first) && each.isFirstTwin()) sole.put(first, each);
+            else if (each.isFirstTwin()) sole.remove(first);
+        }
+        return List.copyOf(sole.values());
     }
 
     CompletableFuture<List<Settlement>> settle() {
@@ -61,11 +102,14 @@ final class Twins {
         int end = endOfRound(first);
         List<Instruction> some = instructions.subList(first, end);
         return round.settle(some.stream().map(this::guarded).toList(), turnOf(end))
-                .thenCompose(answers -> {
+                .thenCompose(said -> {
+                    List<Settlement> answers = IntStream.range(0, some.size())
+                            .mapToObj(i -> foreknown.getOrDefault(some.get(i), said.get(i)))
+                            .toList();
                     for (int i = 0; i < some.size(); i++) settlements.add(named(some.get(i), answers.get(i)));
                     for (int i = 0; i < some.size(); i++) learn(some.get(i), answers.get(i));
                     // The rest must not overtake what is open.
-                    if (answers.stream().anyMatch(each -> each.answer().status().isOpen())) {
+                    if (said.stream().anyMatch(each -> each.answer().status().isOpen())) {
                         settlements.addAll(Collections.nCopies(instructions.size() - end, NOT_SENT));
                     }
                     return settlements.size() == instructions.size() ? completedFuture(settlements) : settle();
@@ -76,6 +120,7 @@ final class Twins {
         var inDoubt = new HashSet<UUID>();
         for (int i = first; i < cleared; i++) {
             Instruction next = instructions.get(i);
+            if (foreknown.containsKey(next)) continue;
             if (next.isFirstTwin()) inDoubt.add(next.id());
             else if (inDoubt.contains(next.firstTwin())) return i;
         }
