@@ -12,6 +12,6 @@ A node is left alone once it holds a block after the restart, or its bank has fi
 
 **Not chosen.** Replaying in `finish`, which a bank with no ledger cannot do.
 
-**Tests.** `LostRostersTest`: `nodesThatReplacedTheirIdentityKeysInLostBlocksTakeTheirSeats`, `theOnlyCopyIsFetchedThoughItsNodeReplacedItsIdentityKeyInLostBlocks` and `aNodeThatWentBackComesForwardWhenTheLostBlocksReturn`. `CeremonyTest.aPlanProvesTheRosterAfterItsUncertifiedBlocks`.
+**Tests.** `LostRostersTest`: `nodesThatReplacedTheirIdentityKeysInLostBlocksTakeTheirSeats`, `theOnlyCopyIsFetchedThoughItsNodeReplacedItsIdentityKeyInLostBlocks` and `aNodeThatWentBackComesForwardWhenTheLostBlocksReturn`. `CeremonyTest.aPlanProvesTheRosterAfterItsUncertifiedBlocks`. With `sign` taking no node back, the test of the only copy failed: no second bank could sign.
 
 **Cost.** Whoever steals the file gets the retired keys with the present one. A plan holds a second roster.

@@ -19,5 +19,5 @@
   It still exchanges certificates and handovers, which it may need in order to load.
 - A fetched snapshot was on offer before its roster counted, also after a crash in between. The roster is now kept first.
 
-So whatever a node serves, the keys that it accepts are at least as new. `PinningTest` has both cases, and `SnapshotSupplyTest.nodesThatDoNotKnowWhoMayReadServeNothing` failed without the refusal.
+So whatever a node serves, the keys that it accepts are at least as new. `PinningTest` has both cases, and each failed with its fix taken out. `SnapshotSupplyTest.nodesThatDoNotKnowWhoMayReadServeNothing` failed without the refusal.
 `UnknownPeersTest` asks a whole node over its sockets. No test dials a starting process with a revoked key. The cost is that the first start after an upgrade is not quiet.
