@@ -6,7 +6,9 @@
 
 **Cause.** A bank checked its seat only until two thirds had accepted the plan, and nothing required a seated bank's acceptance.
 
-**Fix.** A plan counts as accepted only once the banks of 2f+1 of its seats are among the two thirds. Until then nobody confirms, so nobody is locked, a bank that cannot take its seat goes on refusing, and any bank can plan with other members. No option waives this. A plan that is carried to a later ballot was confirmed by its planner, so it has passed, and its seats are not asked again: the banks that are locked on it must have a way on. `sign` and `finish` name a node that lacks its key, seated or not.
+**Fix.** A plan counts as accepted only once the banks of 2f+1 of its seats are among the two thirds. Until then nobody confirms, so nobody is locked, a bank that cannot take its seat goes on refusing, and any bank can plan with other members. No option waives this. A plan that is carried to a later ballot must show those acceptances from the ballot that it was first carried from, and its seats are not asked again: the banks that are locked on it must have a way on. `sign` and `finish` name a node that lacks its key, seated or not.
+
+**Failed attempt.** The first fix took any carried plan to have passed. A model-run test of it moved the acceptances to `carried_from` by editing the file.
 
 **Not chosen.** Asking every seat. One silent bank could then stop each plan that seats it.
 

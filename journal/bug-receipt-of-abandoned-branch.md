@@ -31,6 +31,11 @@ An order with no fork has the same bytes as before.
 - `plan` takes the highest of those that the kept branch shares, and stays below every known conflict. Two conflicting commits with one history root also show the place. If nothing does, all since the last restart is disputed.
 - Only valid certificates count, so no bank can invent a fork. `sign` refuses a plan that leaves a known conflict undisputed, or disputes with no cause. It does not ask for the same height, since nodes keep different old blocks.
 
+**Failed attempt.** A model-run test of the first fix found two branches that it left undisputed.
+
+- A long abandoned branch whose noted certificates all lay above the kept one's end. That now counts as a fork whose beginning is unknown.
+- With no liar: a leader proposed and crashed, the others certified a rival and lost their disks, and the plan kept the leader's tip. Now if a report shows a lost certificate, or a `--highest-seen` that is not proved, the plan's blocks above its last certificate are disputed.
+
 **Tests.** `ForkedReceiptsTest` on real processes, `AbandonedReceiptsTest.aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch`, and the vectors `3/*/fork-*` in Java and TypeScript.
 All failed without the verifiers' check. `DisputeTest` has the choice of the height.
 
@@ -40,6 +45,6 @@ All failed without the verifiers' check. `DisputeTest` has the choice of the hei
 
 ## What is left
 
-A branch of which no reporting bank has heard. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
+A branch of which no reporting bank has heard, be it a fork's or that of lost blocks. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
 every receipt from before any ceremony. The same holds for a third branch that left earlier than the known ones, and for the part below the lowest known conflict of a branch that only a liar reports.
 `AbandonedReceiptsTest.alsoIfNoBankThatReportedKnewOfTheFork` is expected to fail.

@@ -22,7 +22,7 @@ They are in `Voter`. A ballot is a ceremony, a number and the hash of a whole pl
 | Step | A bank takes it if |
 |---|---|
 | Accept | The number is above all that it has signed or refused. It has no lock, or a lock on this plan, or is shown q acceptances of this plan from a ballot between its lock and this one |
-| Confirm | It sees q acceptances, with those of 2f + 1 of the plan's seats unless it is carried from an earlier ballot, and has not refused this ballot or gone to a later one. This is now its lock |
+| Confirm | It sees q acceptances, with those of 2f + 1 of the plan's seats here or in the ballot that it was first carried from, and has not refused this ballot or gone to a later one. This is now its lock |
 | Approve | It sees q confirmations in one ballot. The plan is then *chosen* |
 | Refuse | It has no lock. It then votes in no ballot up to that number |
 | Go free | It sees n - q + 1 + f refusals that reach its last ballot. It drops its lock, and votes in none of those ballots |

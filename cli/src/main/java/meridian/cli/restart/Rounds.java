@@ -50,31 +50,37 @@ final class Rounds {
     private final Set<Approval> countersignatures = new LinkedHashSet<>();
     private final long carried;
     private final List<Approval> carriedBy;
+    private final Votes given;
     private List<Approval> accepted;
     private List<Approval> confirmed;
     private List<Approval> approvals;
 
     /// @param copies the first says which ballot it is. Its plan must have passed [Plan#check]
     Rounds(List<PlanFile> copies, EpochChain founding, Waivers waivers, LaterKeys later) {
-        Votes first = copies.getFirst().votes();
+        given = copies.getFirst().votes();
         SigningDomain domain = founding.domain();
         this.waivers = waivers;
         this.later = later;
         copies.forEach(copy -> countersignatures.addAll(copy.votes().countersignatures()));
         plan = copies.getFirst().plan();
         roster = plan.banks().roster();
-        ballot = plan.ballot(first.number(), founding);
+        ballot = plan.ballot(given.number(), founding);
         accepted = pooled(copies, copy -> copy.votes().accepted(), ballot.acceptance(), domain);
         confirmed = pooled(copies, copy -> copy.votes().confirmed(), ballot.confirmation(), domain);
         approvals = pooled(copies, PlanFile::approvals, plan.order(), domain);
-        carried = first.carried();
-        carriedBy = trusted(first.carriedBy().stream(), ballot.numbered(carried).acceptance());
+        carried = given.carried();
+        carriedBy = trusted(given.carriedBy().stream(), ballot.numbered(carried).acceptance());
         for (Report.Signed signed : plan.reports()) {
             String bank = signed.report().bank();
             if (!later.trusts(bank, signed.report(), countersignatures))
                 throw new CommandFailure("the report of " + bank + " is signed with a key that has been replaced");
         }
-        if (carried != 0) Approval.requireConsortium(ballot.numbered(carried).acceptance(), carriedBy, roster, domain);
+        if (carried == 0) return;
+        Approval.requireConsortium(ballot.numbered(carried).acceptance(), carriedBy, roster, domain);
+        Signable first = ballot.numbered(given.first()).acceptance();
+        if (!seatAQuorum(pooled(copies.subList(0, 1), copy -> copy.votes().firstBy(), first, domain)))
+            throw new CommandFailure(
+                    "too few of the plan's seats accepted the ballot that it is carried from: plan again");
     }
 
     private List<Approval> pooled(
@@ -101,22 +107,32 @@ final class Rounds {
         return new PlanFile(
                 plan,
                 approvals,
-                new Votes(ballot.number(), accepted, confirmed, carried, carriedBy, List.copyOf(countersignatures)));
+                new Votes(
+                        ballot.number(),
+                        accepted,
+                        confirmed,
+                        carried,
+                        carriedBy,
+                        given.first(),
+                        given.firstBy(),
+                        List.copyOf(countersignatures)));
     }
 
     /// Whether the consortium and a quorum of the new committee have accepted the plan, here or earlier. Banks may then
     /// be locked on it. Until then a bank accepts only if its member can take its seat.
     boolean wasAccepted() {
-        return carried != 0
-                || (isEnough(accepted)
-                        && seatsNotTaken().size()
-                                <= requireNonNull(plan.last().nextCommittee()).faults());
+        return carried != 0 || (isEnough(accepted) && seatAQuorum(accepted));
     }
 
-    private List<String> seatsNotTaken() {
+    private boolean seatAQuorum(List<Approval> acceptances) {
+        return seatsNotTaken(acceptances).size()
+                <= requireNonNull(plan.last().nextCommittee()).faults();
+    }
+
+    private List<String> seatsNotTaken(List<Approval> acceptances) {
         return plan.members().stream()
                 .filter(member ->
-                        accepted.stream().noneMatch(each -> each.bank().equals(member.bankName())))
+                        acceptances.stream().noneMatch(each -> each.bank().equals(member.bankName())))
                 .map(Member::name)
                 .toList();
     }
@@ -190,7 +206,7 @@ final class Rounds {
     /// only its acceptance shows that the plan covers its books and that its gateways are held.
     private Optional<String> obstacle() {
         if (!wasAccepted()) {
-            return Optional.of("The new committee has no quorum without " + String.join(", ", seatsNotTaken())
+            return Optional.of("The new committee has no quorum without " + String.join(", ", seatsNotTaken(accepted))
                     + ". Next: their banks sign, or one bank plans again with other members");
         }
         List<String> signers = accepted.stream().map(Approval::bank).toList();

@@ -31,10 +31,12 @@ final class Dispute {
     private boolean hasCause;
 
     /// @param epochs those of the kept branch, before the restart
+    /// @param certified the planner's last certified height
     /// @param chain its results below the restart's `end`, as far as this node has them
     Dispute(
             List<Report> reports,
             EpochChain epochs,
+            long certified,
             long end,
             LongFunction<Optional<Commit>> chain,
             Predicate<ResultCertificate> isValid) {
@@ -47,19 +49,24 @@ final class Dispute {
         for (LedgerFork fork : rivals.forks()) {
             if (!epochs.wasRestartedSince(fork.epoch()) && fork.isValid(epochs)) add(fork);
         }
-        rivals.abandoned().forEach(branch -> add(branch, isValid));
+        for (Report report : reports) {
+            add(report.rivals().abandoned(), isValid);
+            // Blocks that nobody has certified may be rivals of the lost ones.
+            if (showsLossAbove(certified, report, isValid)) atMost = Math.min(atMost, certified);
+        }
     }
 
     /// Empty if no height is in dispute. If nothing shows where a fork began, all since the last restart are.
     OptionalLong undisputed() {
         if (traced < lastKept) return OptionalLong.of(Math.max(settled, Math.min(traced, atMost)));
-        return isForked ? OptionalLong.of(settled) : OptionalLong.empty();
+        if (isForked) return OptionalLong.of(settled);
+        return atMost < lastKept ? OptionalLong.of(atMost) : OptionalLong.empty();
     }
 
     /// Whether another node may have found this. It can differ from [#undisputed] where either lacks old blocks.
     boolean allows(OptionalLong claimed) {
         long height = claimed.orElse(lastKept);
-        return height <= atMost && height >= settled && (claimed.isEmpty() || hasCause);
+        return height <= atMost && height >= settled && (claimed.isEmpty() || hasCause || claimed.equals(undisputed()));
     }
 
     private void add(LedgerFork fork) {
@@ -75,22 +82,42 @@ final class Dispute {
         if (beginsHere) traced = Math.min(traced, height - 1);
     }
 
-    private void add(List<ResultCertificate> branch, Predicate<ResultCertificate> isValid) {
-        List<Long> left = branch.stream()
-                .filter(held -> !isKept(held.commit()) && isValid.test(held))
-                .map(held -> held.commit().height())
+    /// One bank's. If they lie wholly above the kept branch, nothing shows where they began.
+    private void add(List<List<ResultCertificate>> abandoned, Predicate<ResultCertificate> isValid) {
+        boolean sharesAny = abandoned.stream().flatMap(List::stream).anyMatch(held -> isKept(held.commit()));
+        for (List<ResultCertificate> branch : abandoned) {
+            List<Long> left = heightsLeftOut(branch, isValid);
+            hasCause |= !left.isEmpty();
+            List<Long> rivals =
+                    left.stream().filter(height -> keptAt(height).isPresent()).toList();
+            rivals.forEach(this::partsAt);
+            if (rivals.isEmpty() && left.stream().noneMatch(height -> height > lastKept)) continue;
+            isForked |= !sharesAny;
+            traced = Math.min(traced, highestKept(branch).orElse(Long.MAX_VALUE));
+        }
+    }
+
+    private boolean showsLossAbove(long certified, Report report, Predicate<ResultCertificate> isValid) {
+        List<ResultCertificate> held =
+                report.certificates().map(ResultCertificate::of).toList();
+        return heightsLeftOut(held, isValid).stream().anyMatch(height -> height > certified)
+                || report.highestSeen().orElse(0)
+                        > Math.max(certified, highestKept(held).orElse(0));
+    }
+
+    private List<Long> heightsLeftOut(List<ResultCertificate> held, Predicate<ResultCertificate> isValid) {
+        return held.stream()
+                .filter(each -> !isKept(each.commit()) && isValid.test(each))
+                .map(each -> each.commit().height())
                 .toList();
-        hasCause |= !left.isEmpty();
-        List<Long> rivals =
-                left.stream().filter(height -> keptAt(height).isPresent()).toList();
-        rivals.forEach(this::partsAt);
-        long shared = branch.stream()
+    }
+
+    private OptionalLong highestKept(List<ResultCertificate> held) {
+        return held.stream()
                 .map(ResultCertificate::commit)
                 .filter(this::isKept)
                 .mapToLong(Commit::height)
-                .max()
-                .orElse(Long.MAX_VALUE);
-        if (!rivals.isEmpty() || left.stream().anyMatch(height -> height > lastKept)) traced = Math.min(traced, shared);
+                .max();
     }
 
     private void partsAt(long height) {

@@ -85,7 +85,8 @@ public final class Rehearsal {
                 signed, base.roster(), base.commit().timeMillis(), base.epochs().domain());
         List<Commit> ends = play(reports, members);
         requireKeysInForce(signed, banks.roster());
-        var order = new Restart.Order(ends, dispute(reports, ends.getLast()).undisputed());
+        var order =
+                new Restart.Order(ends, dispute(reports, banks, ends.getLast()).undisputed());
         var ending = new CompletableFuture<Finding.Members>();
         follower.withMembers(ending::complete);
         return new Plan(
@@ -118,14 +119,15 @@ public final class Rehearsal {
     /// it after [#confirm].
     public void requireSameDispute(Plan plan, Reports reports) {
         require(
-                dispute(reports, plan.last()).allows(plan.order().undisputed()),
+                dispute(reports, plan.banks(), plan.last()).allows(plan.order().undisputed()),
                 node.name() + " finds other heights in dispute than the plan names: plan again on it");
     }
 
-    private Dispute dispute(Reports reports, Commit end) {
+    private Dispute dispute(Reports reports, ProvenRoster banks, Commit end) {
         return new Dispute(
                 reports.all(),
                 base.epochs(),
+                banks.certificate().statement().height(),
                 end.height(),
                 height -> Optional.ofNullable(commitAt(height)),
                 held -> held.commit().epoch() <= end.epoch() && counts(held));

@@ -64,16 +64,49 @@ class DisputeTest extends FourBanks {
         assertFalse(dispute(Rivals.NONE).allows(OptionalLong.of(10)));
     }
 
+    @Test
+    void aBranchThatLiesWhollyAboveTheKeptOneMayHaveBegunAnywhere() {
+        assertUndisputed(0, abandoned(3, rival(900), rival(60)));
+    }
+
+    /// The plan's blocks above 17 have no certificates.
+    @Test
+    void uncertifiedBlocksAreDisputedIfCertifiedOnesAreLost() {
+        for (Report report : List.of(
+                presenting(rival(18)),
+                presenting(rival(25)),
+                presenting().offering(List.of(), OptionalLong.of(18), NOW))) {
+            assertEquals(OptionalLong.of(17), dispute(report).undisputed());
+            assertTrue(dispute(report).allows(OptionalLong.of(17)));
+            assertFalse(dispute(report).allows(OptionalLong.of(16)));
+            assertFalse(dispute(report).allows(OptionalLong.empty()));
+        }
+        Report whole = presenting(kept(18)).offering(List.of(), OptionalLong.of(18), NOW);
+        assertEquals(OptionalLong.empty(), dispute(whole).undisputed());
+    }
+
     private void assertUndisputed(long height, Rivals rivals) {
         assertEquals(OptionalLong.of(height), dispute(rivals).undisputed());
         assertTrue(dispute(rivals).allows(OptionalLong.of(height)));
     }
 
     private Dispute dispute(Rivals rivals) {
-        Report report = new Report("B0", NOW, null, List.of(), Backing.NONE, List.of()).with(rivals);
+        return dispute(presenting().with(rivals));
+    }
+
+    private Report presenting(Commit... results) {
+        var held = Stream.of(results)
+                .map(each -> ResultCertificate.of(signedBy(3, each)))
+                .toList();
+        return new Report(
+                "B0", NOW, null, List.of(), new Backing(List.of(), held, List.of(), List.of(), List.of()), List.of());
+    }
+
+    private Dispute dispute(Report report) {
         return new Dispute(
                 List.of(signed(0, report).report()),
                 epochs,
+                17,
                 20,
                 height -> Optional.of(kept(height)).filter(_ -> height >= 3),
                 held -> held.certificate().isValid(epochs.domain(), epochs.current()));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import meridian.protocol.json.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,15 +32,29 @@ class RefusedSeatsTest extends CeremonySandbox {
         run(sign + THE_OTHERS);
         fails("too few approvals", "restart finish " + file);
         fails("core-4 lacks the identity key", sign + as("B04"));
+        fails(
+                "too few of the plan's seats",
+                sign.replace(file.toString(), carriedByHand().toString()) + THE_OTHERS);
 
         // One empty seat holds nothing up, and its bank can help to finish.
         run(plan + " --member core-1 --member core-2 --member core-3 --member standby-1");
         run(sign + THE_OTHERS);
-        run(sign + as("B03", "B04"));
+        // It is carried on twice, and then a seat that has accepted it may stay away.
+        for (int ballot = 3; ballot <= 4; ballot++) {
+            run(plan + as("B01"));
+            run(sign + as("B01", "B03", "B04", "B06", "B07"));
+        }
         var finished = Launcher.run("restart", "finish", file, "--dir", dir);
         finished.succeeded();
         assertTrue(finished.err().contains("core-3 lacks the identity key"), finished.err());
         awaitPayment();
+    }
+
+    private Path carriedByHand() throws Exception {
+        var json = Json.parse(Files.readAllBytes(file)).asObject().put("ballot", 2);
+        json.set("carried_from", json.withObject("accepted").put("ballot", 1));
+        json.set("accepted", json.get("confirmed"));
+        return Files.write(root.resolve("carried.json"), Json.toBytes(json));
     }
 
     private void loseTwoIdentityKeys() throws Exception {
