@@ -9,10 +9,10 @@ import { vector } from "../vectors.js";
 
 const command = fileURLToPath(new URL("../../src/main.js", import.meta.url));
 
-test("the command follows the restarts that lie beside the genesis", (context) => {
+test("the command follows the restarts that lie beside the genesis, and heeds a byte order mark", (context) => {
   const folder = mkdtempSync(join(tmpdir(), "meridian-"));
   context.after(() => rmSync(folder, { recursive: true }));
-  const save = (name: string, text: string) => writeFileSync(join(folder, name), text);
+  const save = (name: string, text: string | Buffer) => writeFileSync(join(folder, name), text);
   const verify = () =>
     spawnSync(process.execPath, [command, "receipt.json", "--genesis", "genesis.json"], { cwd: folder }).status;
   const receipt = JSON.parse(vector("valid/after-restart.json"));
@@ -23,4 +23,10 @@ test("the command follows the restarts that lie beside the genesis", (context) =
   const { ledger, handovers } = receipt;
   save("restarts.json", JSON.stringify({ format: "meridian-epochs/1", ledger, handovers }));
   assert.equal(verify(), 0);
+
+  const marked = `\uFEFF${vector("valid/after-restart.json")}`;
+  for (const bytes of [Buffer.from(marked), Buffer.from(marked, "utf16le"), Buffer.from(marked, "utf16le").swap16()]) {
+    save("receipt.json", bytes);
+    assert.equal(verify(), 0);
+  }
 });

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 /// Turns an amount as a spreadsheet shows it, such as `1.250,00` or `EUR 1,250.00`, into a plain decimal string.
 /// Text with two possible meanings is refused, whatever the other rows look like.
 final class WrittenAmount {
-    private static final Map<String, String> SYMBOLS = Map.of("EUR", "€", "GBP", "£", "USD", "$", "INR", "₹");
+    private static final Map<String, String> SYMBOLS =
+            Map.of("EUR", "€", "GBP", "£", "USD", "$", "INR", "₹", "JPY", "¥", "CNY", "¥", "KRW", "₩");
     private static final Pattern ONE_MARK_THEN_THREE_DIGITS = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+    private static final Pattern NEW_MARK_THEN_THREE_DIGITS =
+            Pattern.compile("[1-9]([0-9,'’\\h]*\\.|[0-9.'’\\h]*,)[0-9]{3}");
     private static final Pattern UNGROUPED = Pattern.compile("(?<whole>[0-9]*)(?:[.,](?<fraction>[0-9]+))?");
     private static final Pattern GROUPED = Pattern.compile("""
             (?<whole> [1-9][0-9]{0,2} (?<mark>[.,'’\\h]) (?:[0-9]{2,3}\\k<mark>)* [0-9]{3} )
@@ -26,8 +29,7 @@ final class WrittenAmount {
         if (written.length() > MAX_CHARS) throw new IllegalArgumentException("too long for an amount");
         if (isPlain(written, decimals)) return written;
         String number = without(without(written, currency), SYMBOLS.getOrDefault(currency, currency));
-        boolean isOurOwnSpelling = decimals == 3 && number.indexOf('.') > 0;
-        if (!isOurOwnSpelling && ONE_MARK_THEN_THREE_DIGITS.matcher(number).matches()) {
+        if (isAmbiguous(number, decimals)) {
             throw new IllegalArgumentException("ambiguous, since the mark could separate thousands or decimals; write "
                     + digits(number) + " if it is thousands, or else at most " + decimals + " decimals after a point");
         }
@@ -35,7 +37,15 @@ final class WrittenAmount {
         if (parts.matches() && !number.isEmpty()) return join(parts.group("whole"), parts.group("fraction"), decimals);
         parts = GROUPED.matcher(number);
         if (parts.matches()) return join(digits(parts.group("whole")), parts.group("fraction"), decimals);
-        throw new IllegalArgumentException(whyNot(number, currency));
+        throw new IllegalArgumentException(whyNot(number, currency, decimals));
+    }
+
+    private static boolean isAmbiguous(String number, int decimals) {
+        boolean isOurOwnSpelling = decimals == 3 && number.indexOf('.') > 0;
+        if (ONE_MARK_THEN_THREE_DIGITS.matcher(number).matches()) return !isOurOwnSpelling;
+        if (decimals >= 3 || !NEW_MARK_THEN_THREE_DIGITS.matcher(number).matches()) return false;
+        // In Latin America an apostrophe marks the millions, as in 1'500.000.
+        return decimals == 0 || number.contains("'") || number.contains("’");
     }
 
     /// The ledger's own spelling, which most rows of most files have, needs none of the patterns.
@@ -67,11 +77,11 @@ final class WrittenAmount {
         return fraction == null || length == 0 ? units : units + "." + fraction.substring(0, length);
     }
 
-    private static String whyNot(String number, String currency) {
+    private static String whyNot(String number, String currency, int decimals) {
         if (number.matches("[-−(].*|.*-")) return "an amount cannot be negative";
         if (number.matches("[0-9.,]+[eE][-+]?[0-9]+")) {
             return "scientific notation may have lost digits; format the column as a number and save the file again";
         }
-        return "not an amount in " + currency + "; write it like 1250.00";
+        return "not an amount in " + currency + "; write it like " + (decimals == 0 ? "1250" : "1250.00");
     }
 }

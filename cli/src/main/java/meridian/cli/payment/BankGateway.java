@@ -46,6 +46,9 @@ public final class BankGateway {
     /// For a command with no `--timeout`, each of whose calls has a limit of its own.
     private static final Duration NO_DEADLINE = Duration.ofDays(10_000);
 
+    /// The most that the API takes as `timeout_ms`.
+    private static final Duration LONGEST_CALL = Duration.ofMinutes(10);
+
     private static final int TYPICAL_ORDER_BYTES = 112;
 
     private final Cluster cluster;
@@ -120,7 +123,7 @@ public final class BankGateway {
     }
 
     private Outcomes post(Entry gateway, String path, Body body, Duration wait) throws InterruptedException {
-        Duration allowed = Collections.min(List.of(wait, deadline.forGateway()));
+        Duration allowed = Collections.min(List.of(wait, deadline.forGateway(), LONGEST_CALL));
         var request = ClusterHttp.request(
                 BankTokens.forScope(cluster, gateway, body.scope),
                 path + "&timeout_ms=" + allowed.toMillis(),

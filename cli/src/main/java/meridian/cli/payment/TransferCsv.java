@@ -13,6 +13,7 @@ import meridian.gateway.csv.Cells;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.gateway.json.Orders;
+import meridian.gateway.json.Vocabulary;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -54,7 +55,8 @@ final class TransferCsv {
         Reference reference = row.getOr("reference", Reference::new, Reference.NONE);
         boolean isLinked = row.getOr("linked", TransferCsv::flag, false);
         boolean isOurCurrency = spellings.isOurCurrency(row.text("currency"));
-        if (isOurCurrency && from.isPresent() && to.isPresent()) {
+        boolean isReserved = id.equals(Vocabulary.reserved(id));
+        if (!isReserved && isOurCurrency && from.isPresent() && to.isPresent()) {
             long amount = row.get("amount", spellings::amount);
             transfers.add(new Operation.Transfer(id, from.get(), to.get(), amount, deadlineMs, reference, isLinked));
         } else {
@@ -64,7 +66,8 @@ final class TransferCsv {
                     row.get("to", spellings::accountText),
                     row.get("amount", isOurCurrency ? this::ownAmount : this::foreignAmount));
             String unknownBank = from.isEmpty() ? "unknown_payer_bank" : "unknown_payee_bank";
-            transfers.addInvalid(asWritten, isOurCurrency ? unknownBank : "wrong_currency");
+            String flaw = isOurCurrency ? unknownBank : "wrong_currency";
+            transfers.addInvalid(asWritten, isReserved ? "invalid_id" : flaw);
         }
         if (!isLinked) closeGroup();
     }

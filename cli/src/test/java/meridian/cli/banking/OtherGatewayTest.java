@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import meridian.cli.banking.ScriptedGateways.Reply;
+import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.payment.BankGateway;
@@ -44,6 +45,16 @@ class OtherGatewayTest {
             assertTrue(gateways.run("day statement 1 B01").out().contains("B01"));
             if (!writer.equals("frozen"))
                 assertTrue(gateways.run("day positions 1").out().contains("B01,0,0,0"));
+        }
+    }
+
+    @Test
+    void aLongTimeoutAsksNoGatewayForMoreThanItAllows(@TempDir Path dir) throws Exception {
+        BankTokens.createMissing(dir.resolve("banks/B01"));
+        try (var gateways = new ScriptedGateways(dir, _ -> new Reply(200, "[" + PAID + "]"))) {
+            assertEquals(
+                    0, gateways.run("day close 1 --bank B01 --timeout 3600").exitCode());
+            assertTrue(gateways.asked.element().path().endsWith("timeout_ms=600000"), gateways.asked::toString);
         }
     }
 

@@ -20,6 +20,22 @@ class SpellingsTest {
         assertEquals("B01-1", spellings.accountText("b01-1"));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"1'500.000", "1'500,000", "1500.000", "1.500,000"})
+    void withNoDecimalsThreeLastZerosAreNotDropped(String text) {
+        var pesos = new Spellings("CLP", 0, List.of("B01"));
+        assertThrows(IllegalArgumentException.class, () -> pesos.amount(text));
+        assertEquals(1500, pesos.amount(text + "0"));
+    }
+
+    @Test
+    void yenMayHaveTheirSymbol() {
+        assertEquals(1250, new Spellings("JPY", 0, List.of("B01")).amount("¥1250"));
+    }
+
     @Test
     void aSpellingThatFitsTwoBanksNamesNeither() {
         var twins = new Spellings("EUR", 2, List.of("ALDER", "Alder"));
@@ -54,6 +70,7 @@ class SpellingsTest {
         1,250                | ambiguous
         1.250                | ambiguous
         €100.000             | ambiguous
+        1’500.250            | ambiguous
         0.125                | more than 2 decimals
         1,250.125            | more than 2 decimals
         1.25E+03             | scientific notation

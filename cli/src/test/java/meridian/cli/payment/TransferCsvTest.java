@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.csv.Spellings;
 import meridian.gateway.json.OrderForm;
+import meridian.gateway.json.Vocabulary;
 import meridian.protocol.wire.MalformedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -184,6 +185,25 @@ class TransferCsvTest {
         assertTrue(String.valueOf(refusal.getMessage()).contains("row 9002: its amount"), refusal::getMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id\tfrom\tto\t#note\tamount\nID\tA\tB\t\"\t200.00\nID\tA\tB\t\"\t9000.00\n",
+                "id,from,to,#note,amount\r\nID,A,B,\"Alpha,1.00\r\n\r\nID,A,B,x,2.00\r\nID,A,B,27\",9.00\r\n",
+                "id,from,to,amount,#note\nID,A,B,1.00,\"\n,,,,\nID,A,B,2.00\nID,A,B,9.00,\"\n",
+                "#note;id;from;to;amount\n\";ID;A;B;1,00\n\";ID;A;B;9,00\n"
+            })
+    void strayQuotationMarksJoinNoRows(String text) {
+        var refusal = assertThrows(MalformedException.class, () -> readWithNames(text, false));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("row 2: a quotation mark"), refusal::getMessage);
+    }
+
+    @Test
+    void aNoteOfSeveralLinesMayNameInvoicesAndAccounts() throws IOException {
+        String text = "id,from,to,amount,#note\nID,A,B,1.00,\"Invoices\nINV-1,INV-2,B,3.00,more\"\n";
+        assertEquals(1, readWithNames(text, false).size());
+    }
+
     private static boolean isRefusedAsShifted(String text) throws IOException {
         try {
             readWithNames(text, false);
@@ -250,6 +270,13 @@ class TransferCsvTest {
                 IntStream.range(0, read.size())
                         .mapToObj(row -> String.valueOf(read.whyInvalid(row)))
                         .toList());
+    }
+
+    @Test
+    void aRowWithAReservedIdIsInvalidBeforeAnyGatewaySaysSo() throws IOException {
+        Transfers read = readWithNames("id,from,to,amount\n" + Vocabulary.reserved(ID) + ",A,B,5\nID,A,B,5\n", false);
+        assertEquals("invalid_id", read.whyInvalid(0));
+        assertEquals("B01", read.bankToAsk(1));
     }
 
     @Test

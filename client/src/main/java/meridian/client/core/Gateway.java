@@ -1,5 +1,6 @@
 package meridian.client.core;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
+import meridian.client.ClientSettings;
 import meridian.client.Feed;
 import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
@@ -185,6 +187,7 @@ public final class Gateway implements Receiver {
 
     /// The same, for a caller who says which certificate to wait for.
     public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Await await, Duration timeout) {
+        requireNonNull(await, "await");
         var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout));
         environment.store().foresee(packed);
         inbox.offer(new Write(engine.tenure.writes(), submission));
@@ -316,6 +319,8 @@ public final class Gateway implements Receiver {
 
     /// Tells it that the bank now runs at least so many gateways. Call it before the new one starts.
     public CompletableFuture<GatewayStatus> expectGateways(int count, Duration timeout) {
+        if (count < 1 || count > ClientSettings.MAX_GATEWAYS)
+            throw new IllegalArgumentException("a bank runs from 1 to " + ClientSettings.MAX_GATEWAYS + " gateways");
         return call(timeout, _ -> {
             engine.tenure.writes().callers().untold().twinned(count - 1);
             return completedFuture(engine.status());

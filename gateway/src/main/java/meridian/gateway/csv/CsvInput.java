@@ -106,6 +106,7 @@ public final class CsvInput {
         var last = new LastRow(header, summed);
         var points = new Points(header.isCommaSeparated());
         var splits = new SplitAmounts(header, columns);
+        var joined = new JoinedRows(header, columns);
         var openings = new Openings(lines, header);
         var shifted = new ShiftedCells(header, columns, openings);
         boolean hasThreeDecimals = summed != null && summed.decimals() == 3;
@@ -117,6 +118,7 @@ public final class CsvInput {
                 openings.forgetBefore(cells);
                 endsInData = false;
                 if (isEmptyFrom(cells, 0) || header.isRepeatedBy(cells)) continue;
+                if (joined.areIn(cells)) throw failure("a quotation mark in it is closed only in a later row");
                 requireAligned(cells, header);
                 var row = new Row(header, cells);
                 if (summed != null && checkTotal(row, summed)) continue;

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /// The lines above a table's header. They are passed over, so none may be a row of the table.
 final class Title {
-    private static final Pattern ACCOUNT = Pattern.compile("[A-Za-z][A-Za-z0-9_]*-[0-9]+");
+    static final Pattern ACCOUNT = Pattern.compile("[A-Za-z][A-Za-z0-9_]*-[0-9]+");
 
     private final Columns columns;
     private final List<String> lines = new ArrayList<>();

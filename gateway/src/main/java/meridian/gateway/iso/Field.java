@@ -24,6 +24,7 @@ enum Field {
     FROM_TIME(35, "CdtTrfTxInf/SttlmTmReq/FrTm"),
     TILL_TIME(35, "CdtTrfTxInf/SttlmTmReq/TillTm"),
     REJECT_TIME(35, "CdtTrfTxInf/SttlmTmReq/RjctTm"),
+    OWN_EXPIRY(40, "CdtTrfTxInf/AddtlDtTm/XpryDtTm"),
     DEBTOR_BIC(35, "CdtTrfTxInf/DbtrAgt/FinInstnId/BICFI", "CdtTrfTxInf/DbtrAgt/FinInstnId/BIC"),
     DEBTOR_MEMBER(35, "CdtTrfTxInf/DbtrAgt/FinInstnId/ClrSysMmbId/MmbId"),
     DEBTOR_AGENT(256, "CdtTrfTxInf/DbtrAgt/FinInstnId/Othr/Id"),

@@ -162,7 +162,11 @@ final class MessageReader {
                         date,
                         text(Field.CREATED),
                         timeOn(date, Field.FROM_TIME),
-                        List.of(timeOn(date, Field.TILL_TIME), timeOn(date, Field.REJECT_TIME), text(Field.EXPIRY))),
+                        List.of(
+                                timeOn(date, Field.TILL_TIME),
+                                timeOn(date, Field.REJECT_TIME),
+                                text(Field.EXPIRY),
+                                text(Field.OWN_EXPIRY))),
                 party(
                         Field.DEBTOR_BIC,
                         Field.DEBTOR_MEMBER,

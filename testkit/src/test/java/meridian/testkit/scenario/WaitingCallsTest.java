@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.management.ManagementFactory;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
+import meridian.client.ClientSettings;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.committee.Peer;
@@ -51,6 +53,18 @@ class WaitingCallsTest {
         consortium.runFor(ofMillis(100));
         for (int i = 0; i < 5 && resend.get() != null; i++) System.gc();
         assertNull(resend.get());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MIN_VALUE, 0, ClientSettings.MAX_GATEWAYS + 1})
+    void noWriterIsMadeToWaitForGatewaysThatCannotExist(int count) {
+        assertThrows(IllegalArgumentException.class, () -> writer.core().expectGateways(count, ofMinutes(1)));
+    }
+
+    @Test
+    @SuppressWarnings("NullAway") // A caller's mistake.
+    void aWriteThatNamesNoCertificateFailsInItsCallerAndNotInTheSpare() {
+        assertThrows(NullPointerException.class, () -> spare.core().submit(transfer(), null, ofMinutes(1)));
     }
 
     @Test
