@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.UUID;
 import meridian.client.Answer;
+import meridian.client.Lookup;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ final class Forwarded {
 
     private record Entry(Submission answered, long height) {}
 
-    private record Told(Submission answered, int position, int start, int end) {
+    private record Told(Submission answered, int position, Kind kind, int start, int end) {
         boolean isOf(byte[] packed, OperationCursor cursor) {
             return Arrays.equals(answered.operations(), start, end, packed, cursor.start(), cursor.end());
         }
@@ -80,6 +82,19 @@ final class Forwarded {
         }
     }
 
+    /// The outcome that a write was given here, or null.
+    @Nullable
+    Lookup find(UUID id, long asOf) {
+        Told told = byId().get(id);
+        if (told == null) return null;
+        Answer first = told.answered.get(told.position);
+        boolean isCancelled = first.status() == Status.CANCELLED;
+        // A cancel that came too late was not told the kind of what holds the id.
+        if (told.kind == Kind.CANCEL && !isCancelled) return null;
+        var replay = new Answer(first.status(), first.reason(), first.height(), first.index(), true, first.basis());
+        return new Lookup(replay, isCancelled ? Kind.CANCEL : told.kind, asOf);
+    }
+
     private Map<UUID, Told> byId() {
         if (byId != null) return byId;
         var all = new HashMap<UUID, Told>();
@@ -87,7 +102,9 @@ final class Forwarded {
             var cursor = new OperationCursor(0, entry.answered.operations());
             for (int position = 0; cursor.next(); position++) {
                 if (entry.answered.status(position).isCertified())
-                    all.put(cursor.id(), new Told(entry.answered, position, cursor.start(), cursor.end()));
+                    all.put(
+                            cursor.id(),
+                            new Told(entry.answered, position, cursor.kind(), cursor.start(), cursor.end()));
             }
         }
         byId = all;

@@ -132,6 +132,14 @@ final class Forwards {
         forwarded.recall(submission);
     }
 
+    /// See [Forwarded#find].
+    @Nullable
+    Lookup recall(UUID id) {
+        Lookup told = forwarded.find(id, floor.certifiedHeight());
+        if (told != null) floor.give(told.asOf());
+        return told;
+    }
+
     void forgetOutcomes() {
         forwarded.forgetBelow(Long.MAX_VALUE);
     }

@@ -104,6 +104,8 @@ final class Spare {
 
     /// Completes with null if it must be tried again.
     CompletableFuture<@Nullable Lookup> lookUp(UUID id, long minHeight, long deadlineNanos) {
+        Lookup told = isCutOff() ? forwards.recall(id) : null;
+        if (told != null && told.asOf() >= minHeight) return CompletableFuture.completedFuture(told);
         startWatching();
         return forwards.lookUp(id, minHeight, deadlineNanos);
     }

@@ -163,6 +163,27 @@ class OwnFloorTest {
     }
 
     @Test
+    void aSpareLooksUpTheEarlyAnswerThatItGaveThoughItsWriterHasDied() {
+        Operation paid = transfer();
+        long height = answerEarlyAndLoseTheCommits(spare, paid);
+        writer.kill();
+        consortium.runFor(ofSeconds(3));
+
+        requireProven(spare.lookup(paid.id(), height, true));
+    }
+
+    @Test
+    @KnownBug("nothing was proven")
+    void soDoesAWriterThatIsToldToTakeOverInTheOutage() {
+        Operation paid = transfer();
+        long height = answerEarlyAndLoseTheCommits(writer, paid);
+        var _ = writer.core().takeOver(ofSeconds(1));
+        consortium.runFor(ofSeconds(3));
+
+        requireProven(writer.lookup(paid.id(), height, true));
+    }
+
+    @Test
     void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
         followers().forEach(Host::kill);
         answerEarlyAndLoseTheCommits();
@@ -174,8 +195,12 @@ class OwnFloorTest {
     }
 
     private long answerEarlyAndLoseTheCommits() {
+        return answerEarlyAndLoseTheCommits(writer, transfer());
+    }
+
+    private long answerEarlyAndLoseTheCommits(SimGateway gateway, Operation operation) {
         loseTheCommits();
-        Answer early = send(writer, transfer());
+        Answer early = send(gateway, operation);
         assertTrue(early.basis().isEarly());
         loseTheQuorum();
         return early.height();
