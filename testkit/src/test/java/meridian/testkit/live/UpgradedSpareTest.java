@@ -19,12 +19,14 @@ import org.junit.jupiter.api.TestMethodOrder;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class UpgradedSpareTest extends LiveMessages {
     private final UUID paid = randomUUID();
+    private final UUID claimed = randomUUID();
 
     @BeforeAll
     void payAndUpgrade() throws Exception {
         addSpare("B04", 2);
         cluster.run("down gateway-2").succeeded();
         assertSays("applied", send("B04", paid, "B02-2", ""));
+        assertSays("applied", send("B04", claimed, "B02-3", memberId("CLAIMED")));
         enact("suspend B04");
         upgrade("", "B01", "B02", "B03");
         upgrade("member,MOVED,B04", "B04");
@@ -43,6 +45,7 @@ class UpgradedSpareTest extends LiveMessages {
                 "B04 knows", () -> send("B04", randomUUID(), "B02-2", "").contains("bank_suspended"));
 
         assertSays("applied", send("B04", paid, "B02-2", memberId("MOVED")));
+        assertSays("applied", send("B04", claimed, "B02-3", memberId("CLAIMED")));
         assertSays("agent_not_registered", send("B04", randomUUID(), "B02-2", memberId("MOVED")));
     }
 
