@@ -9,6 +9,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.SecretFiles;
+import meridian.transport.process.StartupException;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
 /// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
@@ -53,10 +54,28 @@ public record ChangingKey(Path file) {
     }
 
     /// Keeps the old key until [#confirm] or [#undo]. At every step the node has a key to start with.
+    /// With a lost key there is nothing to go back to.
     void adoptOnTrial() throws IOException {
+        if (isLost()) {
+            if (Files.exists(file)) copyTo(".damaged");
+            adopt();
+            return;
+        }
         noteAsFormer();
         copyTo(".old");
         adoptAndKeepOld();
+    }
+
+    /// Whether the file is missing or holds no key. One with the wrong permissions is refused.
+    boolean isLost() {
+        if (Files.notExists(file)) return true;
+        try {
+            var _ = KeyFile.read(file);
+            return false;
+        } catch (StartupException e) {
+            if (e.code().equals("exposed_secret") || !Files.isReadable(file)) throw e;
+            return true;
+        }
     }
 
     public void confirm() throws IOException {
@@ -66,8 +85,10 @@ public record ChangingKey(Path file) {
     /// Does nothing unless a key is on trial.
     void undo() throws IOException {
         if (!Files.exists(sibling(".old"))) return;
-        noteAsFormer();
-        if (!hasNext()) copyTo(".next");
+        if (!isLost()) {
+            noteAsFormer();
+            if (!hasNext()) copyTo(".next");
+        }
         DurableFiles.move(sibling(".old"), file);
     }
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -16,24 +15,29 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.RemovedNodes;
-import meridian.cli.cluster.Startup;
 import meridian.cli.layout.BankFolder;
+import meridian.node.FormerKeyFiles;
 import meridian.node.NodeSettings;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Node;
 import meridian.replica.membership.MembershipState;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.KeyFile;
 
 /// Changes a node's identity key or address, or removes it, on the ledger and in its files.
 ///
 /// Peers hang up on the old one the moment that they execute the act, perhaps before this node has the block. So the
-/// node switches in any case, and goes back if the ledger turns out not to know the new one.
+/// node also switches once it is cut off, and goes back if the ledger turns out not to know the new one. Until then it
+/// stays as it is, since the act may need its vote.
 final class NodeChanges {
     private static final Duration BEFORE_CUT_OFF = Duration.ofSeconds(3);
+    private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
     private static final int MAX_OFFERS = 10;
 
     private interface Edit {
@@ -69,13 +73,20 @@ final class NodeChanges {
     void rotateIdentity() throws IOException, InterruptedException {
         var key = new ChangingKey(NodeSettings.read(cluster.settingsOf(node)).identityKey());
         // Before anything changes, since the key on trial may be the one in force.
-        var _ = OwnNodes.stateOf(cluster);
+        PublicKey listed =
+                OwnNodes.awaitStateOf(cluster).roster().requireNode(node.name()).identityKey();
+        var _ = KeyFile.read(own.keyFile(Change.KeyKind.GOVERNANCE));
         key.undo();
+        if (!key.hasNext()) {
+            requireProgress();
+            if (key.isLost()) new FormerKeyFiles(key.file()).add(listed);
+        }
         Signer fresh = key.next();
+        Predicate<Node> isListed = shown -> shown.identityKey().equals(fresh.key());
         switchOver(
                 new Change.ReplaceNodeKey(node.name(), ProvenKey.of(fresh, node.name(), own.domain())),
-                (_, state) ->
-                        state.roster().requireNode(node.name()).identityKey().equals(fresh.key()),
+                isListed,
+                (_, state) -> isListed.test(state.roster().requireNode(node.name())),
                 key::adoptOnTrial,
                 key::undo);
         key.confirm();
@@ -83,6 +94,7 @@ final class NodeChanges {
 
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
     void move(Address to) throws IOException, InterruptedException {
+        var _ = OwnNodes.awaitStateOf(cluster);
         Path unfinished = new LastMove(cluster, node).unfinished();
         Before before = Files.exists(unfinished) ? Before.read(unfinished) : before();
         Address next = before.listeningAfterMoveTo(to);
@@ -95,10 +107,11 @@ final class NodeChanges {
         }
         // A node that cannot listen at its new address could not hear of its move back.
         if (next.port() != before().listen().port()) OwnPorts.requireFree(cluster, node.name(), next.port());
+        if (!Files.exists(unfinished) && !isCutOff()) requireProgress();
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         // Only this act counts: a node that is behind may list the address from before its last move.
-        switchOver(change, OwnNodes::isEnacted, () -> listenOn(next), () -> {
+        switchOver(change, shown -> shown.address().equals(to), OwnNodes::isEnacted, () -> listenOn(next), () -> {
             if (before().advertised().equals(to)) new LastMove(cluster, node).note(to);
             else listenOn(before.listen());
         });
@@ -149,28 +162,56 @@ final class NodeChanges {
     }
 
     private void switchOver(
-            Change.Own change, BiPredicate<Act.Governance, MembershipState> isDone, Edit edit, Edit undo)
+            Change.Own change,
+            Predicate<Node> isListed,
+            BiPredicate<Act.Governance, MembershipState> isDone,
+            Edit edit,
+            Edit undo)
             throws IOException, InterruptedException {
         Act.Governance act = own.signed(change);
         Predicate<MembershipState> isInForce = state -> isDone.test(act, state);
-        boolean wasRunning = new Processes(cluster).find(node).isPresent();
-        if (wasRunning) new Processes(cluster).requireRestartable(node);
+        var restart = new NodeRestart(cluster, node);
+        boolean wasRunning = isRunning() || restart.isUnfinished();
+        if (isRunning()) new Processes(cluster).requireRestartable(node);
         try (var nodes = new OwnNodes(cluster)) {
             boolean isPrinted = !isInForce.test(OwnNodes.stateOf(cluster)) && nodes.enactWithin(BEFORE_CUT_OFF, act);
+            if (!isPrinted) awaitCutOff(nodes, act, isListed);
             edit.make();
-            if (wasRunning) restart();
+            if (wasRunning) restart.run();
             if (nodes.awaitState(isInForce)) {
                 if (!isPrinted) Terminal.out().println("in force: " + change.describe());
                 return;
             }
         }
         undo.make();
-        if (wasRunning) restart();
+        if (wasRunning) restart.run();
         throw notInEffect();
     }
 
-    private void restart() throws IOException, InterruptedException {
-        new Processes(cluster).stop(List.of(node));
-        new Startup(cluster).startListening(List.of(node));
+    private void awaitCutOff(OwnNodes nodes, Act.Governance act, Predicate<Node> isListed)
+            throws IOException, InterruptedException {
+        Predicate<MembershipState> isTime =
+                state -> isListed.test(state.roster().requireNode(node.name())) || !isRunning() || nodes.isCutOff(node);
+        if (isTime.test(OwnNodes.awaitStateOf(cluster))) return;
+        Terminal.note("waiting for the ledger to take the change; if you stop this command, run it again");
+        nodes.offerUntil(isTime, LONGEST_STALL, act);
+    }
+
+    /// An act that is offered in an outage takes effect at its end, when no command may be left to switch the node.
+    private void requireProgress() throws IOException, InterruptedException {
+        try (var nodes = new OwnNodes(cluster)) {
+            if (nodes.awaitProgress()) return;
+        }
+        throw new CommandFailure("no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
+    }
+
+    private boolean isCutOff() throws IOException {
+        try (var nodes = new OwnNodes(cluster)) {
+            return nodes.isCutOff(node);
+        }
+    }
+
+    private boolean isRunning() {
+        return new Processes(cluster).find(node).isPresent();
     }
 }

@@ -1,5 +1,7 @@
 package meridian.cli.consortium;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -37,6 +39,8 @@ public final class OwnNodes implements AutoCloseable {
     private static final Duration LOADING = Duration.ofMinutes(10);
     /// More than can be down while the ledger runs, where the folder is a whole sandbox.
     private static final int MAX_ASKED = 14;
+
+    private static final List<String> STALLS_OF_OTHERS = List.of("no_quorum", "leader_stuck", "no_certificates");
 
     private record Reading(Entry node, long height, MembershipState state) {}
 
@@ -94,6 +98,12 @@ public final class OwnNodes implements AutoCloseable {
         return done.isPresent();
     }
 
+    /// Goes on offering an act, until the condition holds or the limit has passed.
+    void offerUntil(Predicate<MembershipState> condition, Duration limit, Act.Governance act)
+            throws InterruptedException {
+        var _ = await(limit, condition, node -> offerAgain(node, act));
+    }
+
     /// Whether any node executes a block within two seconds, in which even an idle ledger makes several.
     public boolean seeProgress() throws InterruptedException {
         Optional<Reading> before = tryNewest();
@@ -106,18 +116,31 @@ public final class OwnNodes implements AutoCloseable {
 
     /// The same for nodes that may just have been started. They have time to load, and then to find the others.
     public boolean awaitProgress() throws InterruptedException {
+        if (!awaitAnswer(LOADING)) return false;
+        for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); Thread.sleep(POLL)) {
+            if (seeProgress()) return true;
+        }
+        return false;
+    }
+
+    /// Like [#stateOf], but a node that runs has time to answer.
+    static MembershipState awaitStateOf(Cluster cluster) throws IOException, InterruptedException {
+        try (var nodes = new OwnNodes(cluster)) {
+            var _ = nodes.awaitAnswer(PATIENCE);
+            return nodes.newest().state();
+        }
+    }
+
+    private boolean awaitAnswer(Duration limit) throws InterruptedException {
         var processes = new Processes(cluster);
         long start = System.nanoTime();
         while (tryNewest().isEmpty()) {
             boolean isLoading = cluster.nodes().stream()
                     .anyMatch(node -> processes.find(node).isPresent());
-            if (!isLoading || System.nanoTime() - start > LOADING.toNanos()) return false;
+            if (!isLoading || System.nanoTime() - start > limit.toNanos()) return false;
             Thread.sleep(POLL);
         }
-        for (start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); Thread.sleep(POLL)) {
-            if (seeProgress()) return true;
-        }
-        return false;
+        return true;
     }
 
     /// Whether any is up to date and sees progress.
@@ -130,6 +153,16 @@ public final class OwnNodes implements AutoCloseable {
                 .anyMatch(health -> health.join()
                         .filter(answer -> answer.statusCode() == 200)
                         .isPresent());
+    }
+
+    /// Whether this node says that it is out of touch with the members, and not just that they certify nothing.
+    boolean isCutOff(Entry node) {
+        return http.probe(node, "/health", TIMEOUT)
+                .join()
+                .filter(answer -> answer.statusCode() != 200)
+                .map(answer -> new String(answer.body(), UTF_8))
+                .filter(health -> STALLS_OF_OTHERS.stream().noneMatch(code -> health.contains('"' + code + '"')))
+                .isPresent();
     }
 
     boolean awaitRoster(Predicate<Roster> condition) throws InterruptedException {

@@ -1,0 +1,82 @@
+package meridian.testkit.live;
+
+import static meridian.testkit.live.LiveCluster.eventually;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import meridian.cli.cluster.Processes;
+import meridian.transport.process.KeyFile;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A node's identity key is replaced while something else is amiss.
+class TroubledChangesTest extends CeremonySandbox {
+    private static final String ROTATE = "bank rotate-node-key core-3";
+
+    private final Path identity = dir.resolve("core-3/identity.key");
+
+    TroubledChangesTest(@TempDir Path root) {
+        super(root);
+    }
+
+    @BeforeEach
+    void foundFourBanks() {
+        found(4);
+    }
+
+    /// With a new key from an earlier run, the command offers its act although the ledger stands.
+    @Test
+    void aMemberThatTheQuorumNeedsKeepsItsKeyUntilTheOthersHaveTheNewOne() throws Exception {
+        KeyFile.create(identity.resolveSibling("identity.key.next"));
+        ProcessHandle member = member().orElseThrow();
+        run("down core-2 core-4");
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Integer> command = threads.submit(() -> exitCode(ROTATE));
+            Thread.sleep(Duration.ofSeconds(10));
+            boolean wasLeftAlone = member.isAlive();
+            var _ = exitCode("start core-2");
+
+            assertTrue(wasLeftAlone, "it was switched to a key that nobody knows");
+            assertEquals(0, command.get());
+        }
+        awaitPayment();
+    }
+
+    @Test
+    void aKeyThatIsLostOrDamagedIsReplaced() throws Exception {
+        run("down core-3");
+        Files.delete(identity);
+        run(ROTATE);
+        Files.writeString(identity, "");
+        run(ROTATE);
+
+        run("start core-3");
+        run("down core-4");
+        awaitPayment();
+    }
+
+    @Test
+    void aNodeThatOneRunLeftStoppedIsStartedByTheNext() throws Exception {
+        Path log = cluster().logOf(cluster().node("core-3"));
+        Files.delete(log);
+        Files.createDirectory(log);
+        assertEquals(1, exitCode(ROTATE));
+        Files.delete(log);
+        eventually("the member is down", () -> member().isEmpty());
+
+        run(ROTATE);
+        assertTrue(member().isPresent(), "the member is still down");
+    }
+
+    private Optional<ProcessHandle> member() throws IOException {
+        return new Processes(cluster()).find(cluster().node("core-3"));
+    }
+}
